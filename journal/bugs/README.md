@@ -615,6 +615,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A return to an earlier length went back in the corpus](return_to_an_earlier_length_goes_back_in_the_corpus.md)
 - [Copies of a row got different bits](routed_experts_break_ties_between_copies.md)
 - [Rows from a file were parted from a moved source](rows_from_a_file_are_parted_from_a_moved_source.md)
+- [A rule for every leaf refuses a PyTorch job with an evaluation](rule_for_every_leaf_refuses_a_pytorch_evaluation.md)
 - [Run call keeps the first steps done](run_call_keeps_the_first_steps_done.md)
 - [Run call misses values read by a constructor](run_call_misses_values_read_by_a_constructor.md)
 - [A run in a bucket filled the temporary folder with its history](run_in_a_bucket_fills_tmp_with_its_history.md)

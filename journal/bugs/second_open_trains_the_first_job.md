@@ -22,4 +22,8 @@
 
 **Failed attempt at the second, which is open.** The file's earlier run served if running it again failed or the caller held its module, unless something that it had read had changed. Comparing the whole environment refused a second `open` after `import torch._dynamo`. Noting only the variables that it read failed too, since importing PyTorch lists them all. And a configuration that `build` read through `functools.cache` was stale, with exit 0. Each could be patched, but what a file depends on cannot be known in full, and each gap is a wrong answer. So the registration stays a loud failure: `test_a_file_that_registers_a_class_opens_twice`.
 
-**Limits.** In the job's own file, a global that begins as None or empty, and that its code fills, is taken for a cache, so a value that the caller puts there is lost. Other state that the job changes after `open` counts as an assignment. A change inside a container of over 10,000 items or a framework's object is not seen. `test_a_callers_value_in_an_empty_global_is_kept_or_refused` is expected to fail.
+**A third, found by the next independent test.** Globals that the file's own code fills were taken for caches, so `job.configure(5)` between two opens was lost. And a sweep was refused, because its batches had filled a cache after its values were noted.
+Such globals are now exempt only while the run is open, and are noted again as it closes. So a caller who fills one afterwards, even by a look at the data, is refused.
+
+**Open.** A setter that the caller calls while the run is still open passes for a batch's doing. A change inside a container of over 10,000 items or a framework's object is not seen.
+`test_a_value_given_to_the_jobs_setter_is_kept_or_refused[during]` and `test_the_caller_may_fill_a_jobs_cache_between_two_opens` are expected to fail. The fix stays, since a sweep that trains its first configuration is commoner.

@@ -102,8 +102,8 @@ opened("job.py")
     assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", *["refused"] * 3, "5"]
 
 
-def test_a_job_module_may_be_held_and_fill_a_cache_but_not_be_assigned_to(tmp_path):
-    top = "import os; RATE = int(os.getenv('RATE', 1)); SEEN = {}\ndef look(n): SEEN[n] = n"
+def test_a_job_module_may_be_held_but_not_be_assigned_to(tmp_path):
+    top = "import os; RATE = int(os.getenv('RATE', 1))\ndef look(n): return n"
     program = """
 opened("job.py")
 from job import look
@@ -130,14 +130,39 @@ refused("job.py", "Duplicate")
     assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cache that the file has filled.")
-def test_a_callers_value_in_an_empty_global_is_kept_or_refused(tmp_path):
+@pytest.mark.parametrize(
+    "when",
+    [
+        "after",
+        pytest.param("during", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="So do batches.")),
+    ],
+)
+def test_a_value_given_to_the_jobs_setter_is_kept_or_refused(tmp_path, when):
     top = "RATE = None\ndef choose(rate):\n    global RATE\n    RATE = rate"
     job = JOB.format(top).replace("float32(RATE)", "float32(RATE or 1)")
-    program = """
-opened("job.py")
-import job
-job.choose(5)
+    program = f"""
+with meshcut.open("job.py", {{"data": 1}}, run_dir="runs/first", observers=[]):
+    import job
+{"    " * (when == "during")}job.choose(5)
 refused("job.py", "job.RATE")
 """
-    assert printed_by(tmp_path, {"job.py": job}, REFUSED + program).split() in (["1", "5"], ["1", "refused"])
+    assert printed_by(tmp_path, {"job.py": job}, REFUSED + program).split() in (["5"], ["refused"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a call of a setter.")
+def test_the_caller_may_fill_a_jobs_cache_between_two_opens(tmp_path):
+    files = {"job.py": JOB.format("RATE, LOADED = 1, {}\ndef data(): return LOADED.setdefault('train', [1])")}
+    program = "opened('job.py'); import job; job.data(); refused('job.py', 'job.LOADED')"
+    assert printed_by(tmp_path, files, REFUSED + program).split() == ["1", "1"]
+
+
+def test_a_sweep_goes_on_although_the_jobs_batch_has_filled_a_cache(tmp_path):
+    text = JOB.format("from config import RATE; SHARDS = {}")
+    files = {"job.py": text.replace("np.ones(1, np.float32)", "SHARDS.setdefault(n // 50, np.ones(1, np.float32))")}
+    program = """
+import config
+for config.RATE in 2, 5:
+    with meshcut.open("job.py", {"data": 1}, run_dir=f"runs/{config.RATE}", observers=[]) as run:
+        print([int(run.step()["rate"]) for _ in range(60)][-1])
+"""
+    assert printed_by(tmp_path, files | {"config.py": "RATE = 1"}, program).split() == ["2", "5"]

@@ -30,7 +30,7 @@ from meshcut.ir.phases import infer_phases
 from meshcut.ir.settings import Settings, function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
 from meshcut.job.definition import Job, named_leaves
-from meshcut.job.evaluation import COMPARED_BATCHES, SAME_SHAPES
+from meshcut.job.evaluation import COMPARED_BATCHES, NUMBER, SAME_SHAPES
 from meshcut.job.user_code import user_code
 from meshcut.passes import DecideOnce, Simplify, run_pass
 from meshcut.rules import decomposition_for, users_code_for
@@ -79,7 +79,9 @@ def import_job(
     for name, (function, batch) in ({} if saved else _evaluations(job)).items():
         evaluate = make_jaxpr(function, [state, batch], job.mesh, name)
         evaluations.append(evaluate)
-        inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules", allow_unused=True)
+        inputs = state_leaves + by_rules(
+            batch, {f"^{NUMBER}$": None, **job.batch_rules}, "batch_rules", allow_unused=True
+        )
         functions[name] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
 
     # A step may change the state's weak types or static fields, so that `jax.jit` would trace another program.

@@ -4,7 +4,7 @@ import argparse
 import ast
 import inspect
 import sys
-from collections import OrderedDict, defaultdict, deque
+from collections import deque
 from collections.abc import Collection, Iterator
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
@@ -17,7 +17,6 @@ Snapshot = dict[str, list[Any]]
 """The objects that each global of a module leads to."""
 
 _SCALARS = (bool, int, float, complex, str, bytes)
-_EMPTY = (type(None), dict, list, set, defaultdict, OrderedDict)
 _MOST_ITEMS = 10_000
 """A larger container is data, of which only the size is noted."""
 
@@ -42,7 +41,7 @@ def changed_global(module: ModuleType, before: Snapshot, but: Collection[str] = 
 
 
 def caches_in(source: bytes, first: Snapshot) -> frozenset[str]:
-    """Returns the globals that begin as None or empty, and that a module's own code fills."""
+    """Returns the globals that a module's own code assigns or fills, other than numbers and strings."""
     filled: set[str] = set()
     try:
         tree = ast.parse(source)
@@ -56,7 +55,7 @@ def caches_in(source: bytes, first: Snapshot) -> frozenset[str]:
                 filled.add(name)
             case ast.Attribute(value=ast.Name(id=name), attr="add" | "append" | "extend" | "setdefault" | "update"):
                 filled.add(name)
-    return frozenset(name for name in filled if len(first.get(name, ())) == 1 and type(first[name][0]) in _EMPTY)
+    return frozenset(name for name in filled & first.keys() if type(first[name][0]) not in _SCALARS)
 
 
 def held_as(module: ModuleType, of_jobs: Collection[str]) -> str | None:

@@ -31,6 +31,7 @@ class _Imported(NamedTuple):
     values: Snapshot
     """Its globals as they were before the caller could change them."""
     caches: frozenset[str] = frozenset()
+    """The globals that the job's own code may change, for as long as its run is open."""
 
     @property
     def is_job(self) -> bool:
@@ -72,6 +73,15 @@ def apart_from_earlier_jobs(job_file: str, text: bytes) -> Iterator[None]:
         known = set(map(id, own))
         _added.update({id(entry): (entry, job.parent) for entry in sys.path if id(entry) not in known})
         sys.path += [entry for entry in earlier if id(entry) not in known]  # An open run may yet import from there.
+
+
+def note_closed(job_file: str) -> None:
+    """Notes what a job's run has put in its caches. Any later change to them is the caller's."""
+    for name, each in list(_imported.items()):
+        if each.is_job and each.file == Path(job_file).resolve() and name in sys.modules:
+            kept = {key: value for key, value in each.values.items() if key not in each.caches}
+            filled = {key: value for key, value in snapshot(sys.modules[name]).items() if key in each.caches}
+            _imported[name] = each._replace(values=kept | filled, caches=frozenset())
 
 
 def _note_imports(job: Path, text: bytes, callers: set[str]) -> None:

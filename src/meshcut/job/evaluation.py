@@ -14,6 +14,8 @@ from meshcut.errors import BadInput
 
 COMPARED_BATCHES = 4
 """This many of a set's first batches are compared before a run starts, unless the job's own function makes them."""
+NUMBER = "_number"
+"""The leaf with the number of a PyTorch evaluation's batch, for its random numbers. No `batch_rules` apply to it."""
 SAME_SHAPES = 'Only the last batch may have other shapes. Pad the others alike, as a tokenizer does with "max_length".'
 
 

@@ -11,19 +11,20 @@ from meshcut.errors import BadInput
 from meshcut.job import JobSpec, load_job
 from meshcut.job.assignments import refuse_assignments
 from meshcut.job.child import Surroundings
-from meshcut.job.earlier_jobs import apart_from_earlier_jobs
+from meshcut.job.earlier_jobs import apart_from_earlier_jobs, note_closed
 from meshcut.job.frozen import loaded_imports_of
 from meshcut.job.jax_settings import current_jax_settings
 from meshcut.job.load import forget_files, read_job_file
 from meshcut.job.target_devices import on_host
 
 
-def running_afresh(job: Any) -> contextlib.AbstractContextManager[None]:
+def running_afresh(job: Any, until_closed: contextlib.ExitStack) -> contextlib.AbstractContextManager[None]:
     """Runs a block in which a job's file is run again, since what it reads at its top may have changed."""
     if not is_file(job):
         return contextlib.nullcontext()
     forget_files()
-    return apart_from_earlier_jobs(path := os.path.abspath(job), read_job_file(path))
+    until_closed.callback(note_closed, path := os.path.abspath(job))
+    return apart_from_earlier_jobs(path, read_job_file(path))
 
 
 def as_this_process_sees_it(training: runtime.Training) -> runtime.Training:

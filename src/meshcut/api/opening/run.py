@@ -77,7 +77,7 @@ def open(
     with contextlib.ExitStack() as stack:
         monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port, wandb))
         request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
-        with running_afresh(job):
+        with running_afresh(job, stack):
             training = as_this_process_sees_it(request.training(monitor.say))
             with taking_turns(turns := Observing()):
                 told = [Notices(figures)] if observers is None else [turns.observer()(each) for each in observers]

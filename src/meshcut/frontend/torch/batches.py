@@ -25,12 +25,11 @@ from meshcut.frontend.torch.private_attributes import PrivateAttributes, Unsent,
 from meshcut.frontend.torch.refusals import Crossing
 from meshcut.frontend.torch.settings import keeping_settings
 from meshcut.frontend.torch.strides import Strides
+from meshcut.job.evaluation import NUMBER
 from meshcut.job.user_code import user_code
 from meshcut.objects import slots_of
 
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
-NUMBER = "_number"
-"""The leaf with the number of an evaluation's batch, so that each batch draws other random numbers."""
 
 
 Private = Callable[[Any, str, str, Any], Any]

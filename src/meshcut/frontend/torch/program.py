@@ -16,7 +16,6 @@ from jax.extend import source_info_util
 
 from meshcut.frontend.sources import model_frames
 from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import NUMBER
 from meshcut.frontend.torch.dtypes import is_inexact
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.loading import beyond_32_bits, stored_behind
@@ -28,6 +27,7 @@ from meshcut.frontend.torch.recordings import calls_behind, emit
 from meshcut.frontend.torch.shared_counters import shared_leaves
 from meshcut.frontend.torch.skipped_steps import STATE_OF_PYTHON
 from meshcut.frontend.torch.values import Call, Value
+from meshcut.job.evaluation import NUMBER
 from meshcut.job.saved_leaves import MADE
 
 Read = Callable[[str, str, jax.ShapeDtypeStruct], Any]
