@@ -180,7 +180,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Ctrl-C while the command is imported prints a traceback](ctrl_c_during_imports_prints_a_traceback.md)
 - [What a custom backward pass computed again could miss its own maximum](custom_backward_pass_misses_its_own_maximum.md)
 - [Saves failed for ever beside a free spare](cut_copy_link_never_gets_spare.md)
-- [A standby that was cut off as the run was stopped never ended (open)](cut_off_standby_misses_the_stop.md)
+- [A standby that was cut off as the run was stopped never ended](cut_off_standby_misses_the_stop.md)
 - [A change of data or configuration after batch(0) went unnoticed](data_changed_after_the_first_batch.md)
 - [A delayed report put off the other machines' abort for lost large packets](delayed_report_hides_lost_large_packets.md)
 - [A coordinator that had often been replaced left a leaderless mesh idle for up to 21 minutes](deposed_coordinator_sleeps_through_its_rivals_death.md)
@@ -208,22 +208,22 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A finished job went back to the queue if its coordinators were slow to exit](finished_job_is_requeued_for_a_slow_exit.md)
 - [A job whose first node was lost while it waited for the commit log never went back to the queue](first_node_lost_before_the_steps_start.md)
 - [An array could miss a row of its own that was taken at a fixed index](fixed_index_misses_its_own_array.md)
-- [Products of two parts of an array could miss a tie (partly open)](shifted_products_miss_a_tie.md)
+- [Products of two parts of an array could miss a tie](shifted_products_miss_a_tie.md)
 - [A function that read only empty constants did not compile](only_empty_constants.md)
 - [On GPUs a flipped bit was found late in a step that ran slower than predicted (partly open)](flipped_bit_on_gpus_found_late.md)
 - [A flood of TLS handshakes kept new clients out, long after it had ended](flood_of_handshakes_blocks_new_clients.md)
 - [What the forward pass computed twice did not always meet itself exactly](forward_pass_computes_a_value_twice.md)
 - [Code that a job generates anew at each start counts as an edit](generated_code_counts_as_an_edit.md)
-- [A module that a later batch imports is called an edit (open)](late_import_is_called_an_edit.md)
+- [A module that a later batch imports is called an edit](late_import_is_called_an_edit.md)
 - [Gloo deadlocked while connecting if a connection's first bytes came in pieces](gloo_drops_a_fragmented_connection.md)
 - [On the jax engine, a peer that was 30 s late for its first collective aborted the step](gloo_gives_up_on_a_late_peer.md)
-- [GPU workers compile again in every recovery (open)](gpu_workers_compile_in_every_recovery.md)
+- [GPU workers compile again in every recovery](gpu_workers_compile_in_every_recovery.md)
 - [A GPU worker's memory outside XLA's pool was not checked (partly open)](gpu_workers_host_memory_is_not_checked.md)
 - [A guard of one copy was applied to another that the user wrote beside it](guard_shared_between_copies_side_by_side.md)
 - [Healing hid a change to an older commit's data](header_check_renews_a_stamp.md)
 - [Idle connections keep new clients out of etcd](idle_connections_fill_etcd.md)
 - [The gradient of an integer crashed the compiler](integer_in_custom_vjp_crashes_compiler.md)
-- [The jax engine sent more than `sent_bytes` (partly open)](jax_engine_sends_more_than_sent_bytes.md)
+- [The jax engine sent more than `sent_bytes`](jax_engine_sends_more_than_sent_bytes.md)
 - [`jet` raised on a `meshcut.jit` function with shardings](jet_raises_on_a_jit_with_shardings.md)
 - [`meshcut.jit` kept a bystander waiting, and dropped rows through `lower`](jit_bystander_waits_and_lower_drops_rows.md)
 - [Under `meshcut.jit`, one process with another shape left the others waiting](jit_hangs_when_one_process_passes_a_new_shape.md)
@@ -244,7 +244,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [The transport's message plans were in neither figure](message_plans_uncounted.md)
 - [A missed deadline that recurred never tried the spare](missed_deadline_never_gets_spare.md)
 - [A module that may register only once failed at a process's second call](module_that_registers_once_fails_again.md)
-- [A host that mounted another's directory passed for a second device (partly open)](mounted_directory_passes_for_a_device.md)
+- [A host that mounted another's directory passed for a second device](mounted_directory_passes_for_a_device.md)
 - [A leader that died during a move left no word of why the workers had stopped](move_without_its_event.md)
 - [NCCL's ports take no secret (open)](nccl_takes_no_secret.md)
 - [A new leader reported a commit that had only one copy](new_leader_reports_a_commit_with_one_copy.md)
@@ -305,7 +305,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Three faults came when no process of a Slurm job was there to act](waiting_job_needs_a_lost_node.md)
 - [On a busy machine, Gloo's waking waits hid a deadlock](waking_waits_hid_a_deadlock.md)
 - [The Slurm watcher changed another job, and took a booting one for broken](watcher_acts_on_the_wrong_job.md)
-- [A leader that wakes reports an old commit after later ones (partly open)](woken_leader_reports_an_old_commit.md)
+- [A leader that wakes reports an old commit after later ones](woken_leader_reports_an_old_commit.md)
 - [Three more files could be written through a stranger's link](writes_through_a_strangers_link.md)
 
 ## Found at 1bebcaf0 or later

@@ -13,3 +13,5 @@ So it does if the caller of `meshcut.train` had imported the job's library from 
 **Cost.** None.
 
 **What failed.** Nothing was tried, since a change to that hash would have other unedited runs make their batches again.
+
+**Since then** 7b6cf67b has had every resume audit its earlier batches, whatever that hash says, and has removed the test.

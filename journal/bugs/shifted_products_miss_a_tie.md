@@ -1,4 +1,4 @@
-# Products of two parts of an array could miss a tie (partly open)
+# Products of two parts of an array could miss a tie
 
 **How it showed.** Next door to [the fix for a row at a fixed index](fixed_index_misses_its_own_array.md). Where neighbours are equal, `t[1:] * m[1:] - t[:-1] * m[:-1]` and `t[1:] * 1.3 + t[:-1] * -1.3` missed zero by a last bit,
 so a root of either could be NaN. So did `t[1:] * c1 - t[:-1] * c2` for separate but equal constants, and `t[1:] * 1.3 - t[:-1] * 1.3` for `t = floor(x)`. It needed no rewrite. `jax.jit` gives the same, and eager JAX is right.

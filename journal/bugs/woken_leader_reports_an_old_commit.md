@@ -34,3 +34,5 @@ Step 9 is reported twice either way, with one digest. Reading found no harm: the
 With local disks, an inherited commit and the next one can now have the same `time`, so a sort must keep the order of equal lines.
 
 **Since then** the events [are derived from the log](../commit-events.md), which has ended this issue.
+
+**Since then** `test_an_inherited_commit_is_not_dated_after_a_successors_later_one` is no longer expected to fail.
