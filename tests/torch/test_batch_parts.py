@@ -74,6 +74,8 @@ REFUSED = {
     "in_a_generator": lambda it: sum(each is True for each in it.values()),
     "computed": lambda it: (it["count"] > 3) is True,
     "from_a_tensor": lambda it: (torch.ones(()) * it["rate"] > 0.3).item() is True,
+    "operator": lambda it: operator.is_(it["flag"], True),
+    "operator_by_name": defined("from operator import is_not\nf = lambda it: is_not(False, it['flag'])", "a.py"),
     "match": by_value,
     "caught": catches,
     "in_a_library": of_a_library("it['flag'] is True"),
@@ -83,6 +85,7 @@ REFUSED = {
 MATCHING = {
     "as_numbers": lambda it: it["flag"] * it["count"] * it["rate"],
     "other_tests": lambda it: (it["flag"] is not None) + (it["flag"] is MISSING) + 2 * (it["count"] is True),
+    "operator": lambda it: operator.is_(it["flag"], None) + 2 * operator.is_not(it["flag"], MISSING),
     "itself": lambda it: it["flag"] is it["flag"],
     "beside_another_flag": lambda it: it["flag"] + it["flag"] * (YES is True),
     "isinstance": lambda it: sum(isinstance(x, kind) for x in it.values() for kind in (bool, int, numbers.Real)) / 9,
@@ -230,4 +233,9 @@ def test_the_attribute_of_a_tensor_cannot_be_used():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No instruction of Python's makes the test.")
 def test_a_flag_may_be_tested_by_a_function_in_c():
-    assert_as_eager(reading(lambda it: 1 + operator.is_(it["flag"], True), scalars))
+    assert_as_eager(reading(lambda it: 1 + (bool in map(type, it.values())), scalars))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's scalars arrive as tensors, as its arrays do.")
+def test_a_float_of_numpys_is_a_float():
+    assert_as_eager(reading(lambda rate: 1 + isinstance(rate, float), lambda n: np.float64(n)))
