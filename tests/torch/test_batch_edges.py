@@ -37,15 +37,27 @@ def through_a_copy(x):
     return copy.abs().mean()
 
 
-UNWRITTEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a tensor that is written to gets its strides."
-)
+def transposed(n):
+    return batch(n).T.contiguous().T
 
 
-@pytest.mark.parametrize("scale", [torch.Tensor.mul_, pytest.param(lambda x, _: x, marks=UNWRITTEN, id="unwritten")])
+@pytest.mark.parametrize("scale", [torch.Tensor.mul_, torch.mul, pytest.param(lambda x, _: x, id="unwritten")])
 @pytest.mark.parametrize("write", [through_a_view, through_a_copy])
 def test_a_write_to_a_reshape_of_a_transposed_batch(write, scale):
-    assert_as_eager_or_refused(reading(lambda x: write(scale(x, 2)), lambda n: batch(n).T.contiguous().T))
+    assert_as_eager(reading(lambda x: write(scale(x, 2)), transposed))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only batch 0 and tensors of its size are looked at.")
+@pytest.mark.parametrize(
+    "case",
+    [
+        reading(lambda x: through_a_copy(x[1:]), transposed),
+        reading(through_a_view, lambda n: transposed(n) if n else batch(n)),
+    ],
+    ids=["copy_of_a_part", "later_batches"],
+)
+def test_a_write_to_a_reshape_may_depend_on_any_layout(case):
+    assert_as_eager_or_refused(case)
 
 
 def test_a_private_attribute_that_batch_0_lacks():

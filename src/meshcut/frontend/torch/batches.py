@@ -202,7 +202,7 @@ class Batches:
         """A function gives the `number` if that takes reading. If it `is_numbered`, a batch has its own as a leaf."""
         self.function, self.name, self._number, self.is_numbered = function, name, number, is_numbered
         self.strides: dict[str, Strides] = {}
-        """Those of the tensors that the recorded code writes to."""
+        """Those of the tensors that the recorded code writes to, or whose reshapes it may write to."""
         self.fixed_strides: set[str] = set()
         """The tensors among those that it has reshaped before. Every batch must give them the same strides."""
         self.private = PrivateAttributes()

@@ -51,7 +51,8 @@ class GuardedFunctions(Unpatched, Functions):
         sets_data = name == "__set__" and function == torch.Tensor.data.__set__  # type: ignore[attr-defined]
         if sets_data and isinstance(args[1], TracedTensor) and not isinstance(args[0], TracedTensor) and args[0].is_cpu:
             args = args[0], self._as_real(*args)
-        strides.note_call(name, args, kwargs, result := super().call(function, name, args, kwargs))
+        result = super().call(function, name, args, kwargs)
+        strides.note_call(name, args, kwargs, result, self._knowledge.reshapes)
         return result
 
     def _as_real(self, old: torch.Tensor, new: torch.Tensor) -> torch.Tensor:

@@ -346,10 +346,12 @@ class Recorder:
         self._snapshot = self.session.snapshot()
 
     def _note_writes(self, batches: Batches) -> bool:
-        """Tells whether the latest recording has written to a tensor of its batch that lacked its true strides."""
+        """Tells whether the latest recording has made a write that may depend on strides which its batch lacked."""
         written = [name for name, (tensor, was) in self._given.items() if tensors.contents_of(tensor) is not was]
+        reshapes = self._replay.reshapes
         batches.fixed_strides.update(name for name in written if strides.have_mattered(self._given[name][0]))
         with private.without_function_modes():
+            written += [x for x in self._given if strides.order_may_matter(batches.arrays[x], reshapes)]
             return batches.note_writes(written)
 
     def later_step(self, batches: Batches) -> Recorded | None:

@@ -40,6 +40,7 @@ from meshcut.frontend.torch.ops.random import truncated_normal
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.random_draws import Draws
 from meshcut.frontend.torch.shared_memory import SharedMemory
+from meshcut.frontend.torch.strides import Reshapes
 from meshcut.frontend.torch.tensors import Contents, TracedTensor
 from meshcut.frontend.torch.values import Origin, Routine, Value
 from meshcut.frontend.torch.views import Geometry
@@ -63,6 +64,7 @@ class Replay(Interpreter):
         self.layout: BatchLayout | None = None
         """What the batches of the present step have in common."""
         self.memory = SharedMemory()
+        self.reshapes: Reshapes = []
         self.scaling = Scaling()
         self.is_reseeded: dict[int, bool] = {}
         """For each of the user's generators, whether the recorded code has always seeded it before drawing."""
@@ -109,6 +111,7 @@ class Replay(Interpreter):
         self._random = Draws(is_step=True, serial=serial)
         self._random.seed()
         self.conditions.clear()
+        self.reshapes.clear()
         self._gradients.clear()
         self._from_layout.clear()
 

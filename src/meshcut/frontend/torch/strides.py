@@ -2,9 +2,10 @@
 
 `reshape` and `contiguous` return a view of some layouts, and a copy of others. That shows only if a step writes to the
 tensor, so only then does it get its layout, which costs a copy. Later batches must have the same layout only if a write
-follows such a call.
+follows such a call. A write to a reshape of a transposed tensor, or of its clone, gives it its layout too.
 """
 
+import math
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -37,6 +38,11 @@ class Strides(NamedTuple):
     def is_contiguous(self) -> bool:
         return not (self.gaps or self.is_sparse) and list(self.order) == sorted(self.order)
 
+    @property
+    def is_transposed(self) -> bool:
+        """An expanded tensor is sparse, and its order means nothing."""
+        return not self.is_sparse and list(self.order) != sorted(self.order)
+
     def given_to(self, tensor: torch.Tensor) -> torch.Tensor:
         """Returns a tensor that has this layout and the elements of a contiguous one."""
         if self.is_contiguous:
@@ -47,15 +53,27 @@ class Strides(NamedTuple):
         return view[tuple(map(slice, tensor.shape))].copy_(tensor).detach()
 
 
-def note_call(name: str, args: Any, kwargs: dict[str, Any], result: Any) -> None:
+Reshapes = list[tuple[int, dict[str, Any], Any]]
+"""For each reshape, the size of the memory that it read, the notes of its result's storage, and what that held."""
+
+
+def note_call(name: str, args: Any, kwargs: dict[str, Any], result: Any, reshapes: Reshapes) -> None:
     """Notes what a storage holds when a function first acts on its layout, and the copies that such calls make."""
     if name.startswith((*_MAY_COPY, *_READ_STRIDES)) or "memory_format" in kwargs:
         tensor = args[0] if args else kwargs.get("input")
         if isinstance(tensor, TracedTensor):
             notes = vars(storage := tensor.untyped_storage())
             notes["reshaped"] = None if name.startswith(_READ_STRIDES) else notes.get("reshaped", contents_of(tensor))
+            if isinstance(result, TracedTensor) and (source := contents_of(tensor)):
+                reshapes.append((math.prod(source.base.shape), vars(result.untyped_storage()), contents_of(result)))
             if isinstance(result, TracedTensor) and result.untyped_storage() is not storage:
                 notes.setdefault("copies", []).append((result.untyped_storage(), contents_of(result)))
+
+
+def order_may_matter(leaf: torch.Tensor, reshapes: Reshapes) -> bool:
+    """Tells whether a real tensor is transposed, and a reshape of it or of any tensor of its size was written to."""
+    written = (size for size, notes, was in reshapes if notes.get("contents") is not was)
+    return Strides.of(leaf).is_transposed and leaf.numel() in written
 
 
 def have_mattered(tensor: torch.Tensor) -> bool:
