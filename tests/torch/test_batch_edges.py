@@ -85,6 +85,26 @@ def test_a_private_attribute_may_differ_if_another_object_has_its_name():
     assert_accepted(reading(lambda _: other._rows, with_attributes(lambda x: {"_rows": x.tolist()})))
 
 
+def test_an_unsent_dict_that_is_read_by_attribute_gives_no_default():
+    config = type(
+        "Config", (dict,), {"__getattr__": lambda self, name: object.__getattribute__(SimpleNamespace(**self), name)}
+    )
+    private = with_attributes(lambda _: {"_config": config(weight=0.5)})
+    assert_as_eager_or_refused(reading(lambda it: getattr(it._config, "weight", 1.0), private))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the object of batch 0 is asked for its names.")
+def test_a_private_object_may_gain_an_attribute():
+    private = lambda n: with_attributes(lambda _: {"_it": SimpleNamespace(**({"weight": 0.5} if n > 3 else {}))})(n)
+    assert_as_eager_or_refused(reading(lambda it: getattr(it._it, "weight", 1.0), private))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hidden list says that it is one, but has no items.")
+def test_a_step_may_walk_over_private_objects():
+    walk = lambda it: 1 + 0 * len([x for each in vars(it).values() if isinstance(each, list) for x in each])
+    assert_accepted(reading(walk, with_attributes(lambda _: {"_rows": [SimpleNamespace()]})))
+
+
 def test_a_flag_may_be_told_from_a_tensor_by_identity():
     flagged = lambda n: {"x": batch(n), "flag": n % 2 == 0}
     assert_accepted(reading(lambda it: sum(each is not it["x"] for each in it.values()), flagged))

@@ -25,7 +25,8 @@ class Unsent:
 
     def __init__(self, name: str, value: Any = None) -> None:
         is_plain = value is None or (type(value) in (list, tuple, dict) and frozen(value) is not Unsent)
-        self.__name, self.__names = name, frozenset(dir(value))
+        keys = dict.keys(value) if issubclass(type(value), dict) and hasattr(type(value), "__getattr__") else ()
+        self.__name, self.__names = name, frozenset((*dir(value), *keys))
         self.stands_for = Unsent if is_plain else type(value)
         if not is_plain:
             identity.stand_ins[id(self)] = self
