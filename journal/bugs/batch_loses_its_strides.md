@@ -14,7 +14,7 @@ A write only to a reshape of a transposed tensor, or of its clone, was still wro
 
 **Failed attempts.** Giving every tensor its order of dimensions from the start was right too, but changed the programs of a ViT and of a linear layer on channels-last images, so their stored runs would not resume. Requiring batch 0's order of later batches ended a job that was right: its batches alternate between two layouts, and it masks `x[:, 1:].reshape(-1)`.
 
-**Still open.** Such a write can differ from eager PyTorch if only some batches are transposed, or if the reshaped tensor was computed from a transposed one and has another size. `test_a_write_to_a_reshape_may_depend_on_any_layout` is expected to fail.
+**Still open.** Such a write can differ from eager PyTorch if only some batches are transposed, or if the reshaped tensor was computed from a transposed one and has another size. `test_a_write_to_a_reshape_may_depend_on_any_layout` and `test_a_write_to_a_clone_of_a_written_batch_that_is_transposed_later` are expected to fail. So is `test_strides_may_differ_if_a_slice_is_copied_whatever_they_are`: batches that are padded or cut are refused if the step writes to them and to a `contiguous` copy of a slice. No fix has been tried for that.
 
 **Test.** `step_reshapes_a_batch_that_is_…` in `tests/torch/sharing_jobs.py`, and `test_an_evaluation_gets_the_strides_of_its_batch`. `test_strides_may_differ_if_nothing_is_reshaped_before_the_write` and `test_strides_may_not_differ_otherwise` in `tests/torch/test_batch_parts.py`. `test_a_write_to_a_reshape_of_a_transposed_batch` in `tests/torch/test_batch_edges.py`.
 

@@ -13,7 +13,7 @@ A test of this fix found three more wrong answers, now closed: an attribute that
 
 **Still open.** Reads are told by names alone. So private data that differs is refused if the code only hands it on, or uses that name on another object. The release ran such jobs. Recording again with the data hidden should tell the two apart, and was not tried.
 
-`getattr` with a default is now also refused for the keys of a hidden dict that is read by attribute. It still gives the default if only later objects have the attribute (`test_a_private_object_may_gain_an_attribute`), or if only later tensors do and a global variable holds its name. A `to` method that walks over a hidden list, or calls `to` on a hidden object, is refused, though 1bebcaf0 ran it (`test_a_step_may_walk_over_private_objects`). No fix has been tried for these.
+`getattr` with a default is now also refused for the keys of a hidden dict that is read by attribute. It still gives the default if only later objects have the attribute (`test_a_private_object_may_gain_an_attribute`), or if only later tensors do and a global variable holds its name (`test_a_later_attribute_whose_name_is_in_a_variable`). A `to` method that walks over a hidden list, or calls `to` on a hidden object, is refused, though 1bebcaf0 ran it (`test_a_step_may_move_all_attributes_of_its_batch`). No fix has been tried for these.
 
 **Test.** `tests/torch/test_batch_edges.py`. The tests with `private` in their names in `tests/torch/test_batch_parts.py`. The four libraries, EasyDict and Munch were each run for 50 steps against eager PyTorch, but are not in the suite.
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -99,10 +100,46 @@ def test_a_private_object_may_gain_an_attribute():
     assert_as_eager_or_refused(reading(lambda it: getattr(it._it, "weight", 1.0), private))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hidden list says that it is one, but has no items.")
-def test_a_step_may_walk_over_private_objects():
-    walk = lambda it: 1 + 0 * len([x for each in vars(it).values() if isinstance(each, list) for x in each])
-    assert_accepted(reading(walk, with_attributes(lambda _: {"_rows": [SimpleNamespace()]})))
+def moved(value):
+    if isinstance(value, list):
+        return [moved(each) for each in value]
+    return value.to("cpu") if hasattr(value, "to") else value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hidden object has no items, and no methods.")
+@pytest.mark.parametrize("private", [[Path("a.png")], torch.nn.Identity()], ids=["paths", "module"])
+def test_a_step_may_move_all_attributes_of_its_batch(private):
+    move = lambda it: len([moved(each) for each in vars(it).values()])
+    assert_accepted(reading(move, with_attributes(lambda _: {"_extra": private})))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only names in the code are compared.")
+def test_a_later_attribute_whose_name_is_in_a_variable():
+    name = "boost"
+
+    def tagged(n):
+        vars(x := batch(n)).update({name: 3.0} if n > 3 else {})
+        return x
+
+    assert_as_eager_or_refused(reading(lambda x: getattr(x, name, 1.0), tagged))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Any write after a reshape fixes the strides.")
+def test_strides_may_differ_if_a_slice_is_copied_whatever_they_are():
+    def shifted(x):
+        (copy := x.mul_(2)[:, 1:].contiguous())[:, 0] = 1
+        return copy.abs().mean()
+
+    assert_accepted(reading(shifted, lambda n: batch(n).repeat(1, 1 + n % 2)[:, : batch(n).shape[1]]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The strides of later batches are not compared.")
+def test_a_write_to_a_clone_of_a_written_batch_that_is_transposed_later():
+    def through_a_copy(x):
+        (copy := x.mul_(2).clone()).flatten()[::2] = 0
+        return copy.abs().mean()
+
+    assert_as_eager_or_refused(reading(through_a_copy, lambda n: batch(n).T.contiguous().T if n > 3 else batch(n)))
 
 
 def test_a_flag_may_be_told_from_a_tensor_by_identity():
