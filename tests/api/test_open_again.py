@@ -166,3 +166,15 @@ for config.RATE in 2, 5:
         print([int(run.step()["rate"]) for _ in range(60)][-1])
 """
     assert printed_by(tmp_path, files | {"config.py": "RATE = 1"}, program).split() == ["2", "5"]
+
+
+def test_settings_that_the_file_fills_as_it_is_built_are_no_cache(tmp_path):
+    text = JOB.format("RATE, CONFIG = 1, {'rate': 1}; CONFIG['more'] = 2")
+    files = {"job.py": text.replace("return meshcut.Job", "CONFIG.update(mesh); return meshcut.Job")}
+    program = """
+with meshcut.open("job.py", {"data": 1}, run_dir="runs/first", observers=[]):
+    import job
+    job.CONFIG["rate"] = 5
+refused("job.py", "job.CONFIG")
+"""
+    assert printed_by(tmp_path, files, REFUSED + program).split() == ["refused"]

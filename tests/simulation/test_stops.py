@@ -106,6 +106,17 @@ def test_a_stop_commits_what_an_earlier_coordinator_has_reported(after_s):
         assert world.outcome(1).committed_step >= 60
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the dead leader's machine knew of it.")
+def test_a_stop_commits_a_step_that_its_command_has_not_heard_of():
+    with Scripted(step_s=1.0, commit_every=500, num_coordinators=2) as world:
+        reach(world, 60)
+        world.machines["coordinator0"].power_off()
+        world.run(20)
+        world.coordinator_hosts[1].coordinator.feed(Stop(reported=59))
+        world.run(90)
+        assert world.outcome(1).committed_step >= 60
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A coordinator that does not lead yet just leaves.")
 def test_a_stop_just_after_a_coordinators_death_commits_its_steps():
     with Scripted(step_s=1.0, commit_every=500, num_coordinators=2) as world:

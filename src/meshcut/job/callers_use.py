@@ -41,13 +41,14 @@ def changed_global(module: ModuleType, before: Snapshot, but: Collection[str] = 
 
 
 def caches_in(source: bytes, first: Snapshot) -> frozenset[str]:
-    """Returns the globals that a module's own code assigns or fills, other than numbers and strings."""
+    """Returns the globals, other than numbers and strings, that any function of a job but `build` assigns or fills."""
     filled: set[str] = set()
     try:
         tree = ast.parse(source)
     except (SyntaxError, ValueError):  # Running it has said so.
         return frozenset()
-    for node in ast.walk(tree):
+    functions = (each for each in ast.walk(tree) if isinstance(each, ast.FunctionDef | ast.Lambda))
+    for node in (node for each in functions if getattr(each, "name", "") != "build" for node in ast.walk(each)):
         match node:
             case ast.Global(names=names):
                 filled.update(names)
