@@ -348,6 +348,13 @@ def test_a_steady_pair_of_calls_goes_on_from_its_lower_one(first):
     assert [rows[0] for rows in made[first]] == [4 * first, 4 * first + 8]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The two calls look like such a pair.")
+def test_a_source_skips_nothing_beside_a_steady_call_of_its_last_batch():
+    made = PaperRun().train(in_three_sizes(lambda n: (n, max(n - 1, 0)), (5, 40)), 8)
+    seen = np.concatenate([new for new, _ in made]).tolist()
+    assert seen == list(range(len(seen)))
+
+
 def test_a_fork_goes_on_from_its_place_beside_a_call_that_looks_back():
     before, after = (pair(source, lambda n, s=source: s(n // 4)) for source in (corpus(0, 4), corpus(0, 2)))
     assert fork(before, 9, after, 2) == [36, 37, 4, 5, 38, 39, 4, 5]
