@@ -10,7 +10,7 @@
 
 **Failed attempts.** The first version took batch 0 for evidence against a steady `source(max(n - 1, 0))`, and so moved it differently in some stages. Calls that reach back to 0 now show nothing.
 
-**Not changed.** If every batch calls `source(n - 1)` too, the lowest call gets the place, as in every release. That skips nothing for the pair, though `source(n)` alone misses one batch. Nothing shows which was meant.
+**Not changed.** If every batch calls `source(n - 1)` too, the lowest call gets the place, as in every release. That skips nothing for the pair, though `source(n)` alone misses one batch. Nothing shows which was meant, so `test_a_source_skips_nothing_beside_a_steady_call_of_its_last_batch` is expected to fail.
 
 **Tests.** `test_a_replayed_batch_that_happens_to_be_the_last_makes_a_source_skip_nothing` and `test_a_steady_pair_of_calls_goes_on_from_its_lower_one`.
 
