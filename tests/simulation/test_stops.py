@@ -125,7 +125,7 @@ def test_a_stop_just_after_a_coordinators_death_commits_its_steps():
         world.run(0.2)
         world.coordinator_hosts[1].coordinator.feed(Stop(reported=60))
         world.run(90)
-        assert world.commits
+        assert max(world.commits, default=0) >= 60
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stop does not wait for machines.")
