@@ -94,6 +94,7 @@ _ENTRY_STEPS: Steps = {
         _name_the_failure_domains,
     ],
     2: [],
+    3: [],
 }
 
 _RUN_STEPS: Steps = {
@@ -106,6 +107,7 @@ _RUN_STEPS: Steps = {
         _name_the_description,
         _type_the_arguments,
     ],
+    3: [],
 }
 
 
