@@ -1,6 +1,6 @@
 """Run directories that earlier releases wrote can still be inspected, exported and resumed.
 
-Each folder in old_runs is named for the commit or the format that made it. Never make one again with a later version.
+Each folder in old_runs is named for the release, commit or format that made it. Never make one again with a later one.
 
     3c9765a   meshcut train job.py --mesh data=2 --steps 3 --commit-every 1 --keep 0 --run-dir run --machine alpha
     1bebcaf0-described
@@ -41,7 +41,7 @@ pytestmark = pytest.mark.processes
 
 OLD_RUNS = Path(__file__).with_name("old_runs")
 FIXTURE = OLD_RUNS / "3c9765a"
-SINCE_FORMAT_2 = ["1bebcaf0", "576af76d", "5a508dc6"]
+SINCE_FORMAT_2 = ["1bebcaf0", "576af76d", "5a508dc6", "0.2.0"]
 
 
 @pytest.fixture
