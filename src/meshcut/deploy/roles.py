@@ -30,6 +30,7 @@ from meshcut.permissions import make_own_directory
 from meshcut.rpc import Address
 from meshcut.runtime.launch.result import TrainResult
 from meshcut.storage import bucket_url
+from meshcut.system.descriptors import memory_file
 
 MESHCUT = (sys.executable, "-P", "-m", "meshcut.cli")
 """The command line that runs this installation of Meshcut."""
@@ -224,7 +225,7 @@ def find_result(output: IO[bytes]) -> str:
 
 def secret_in_memory(key: bytes) -> str:
     """Returns the path of a secret file that is on no disk, and vanishes with this process."""
-    file = os.memfd_create("secret")
+    file = memory_file("secret")
     os.fchmod(file, 0o600)
     os.write(file, key)
     return f"/proc/{os.readlink('/proc/self')}/fd/{file}"

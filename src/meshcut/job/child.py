@@ -34,6 +34,7 @@ from typing import Any, TypeVar
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.jax_settings import JaxSettings, callers_settings, current_jax_settings, set_jax_settings
 from meshcut.stop_signals import STOP_SIGNALS, signals_to_take
+from meshcut.system.descriptors import process_handle
 
 T = TypeVar("T")
 
@@ -304,7 +305,7 @@ def serve(descriptor: int) -> None:
     """Runs a child: it answers calls until it is told to end, or until its caller has gone."""
     global _caller
     os.set_inheritable(descriptor, False)
-    threading.Thread(target=_die_with, args=(os.pidfd_open(os.getppid()),), name="mc-caller", daemon=True).start()
+    threading.Thread(target=_die_with, args=(process_handle(os.getppid()),), name="mc-caller", daemon=True).start()
     caller = _caller = _Caller(Connection(descriptor))
     for number in (signal.SIGINT, signal.SIGTERM):  # A run takes SIGHUP only if it has no handler.
         signal.signal(number, caller.on_signal)

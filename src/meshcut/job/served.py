@@ -26,6 +26,7 @@ from zipfile import ZipFile
 
 from meshcut.job import served_elsewhere
 from meshcut.storage import cache_folder
+from meshcut.system.descriptors import memory_file
 
 _SPAWNERS = ("multiprocessing.spawn", "multiprocess.spawn", "loky.backend.spawn", "joblib.externals.loky.backend.spawn")
 _SITECUSTOMIZE = Path(served_elsewhere.__file__).read_bytes()
@@ -125,7 +126,7 @@ def _archive() -> str:
 
 @functools.cache
 def _archive_of(texts: frozenset[tuple[str, bytes]]) -> int:
-    with open(file := os.memfd_create("served"), "wb", closefd=False) as stream, ZipFile(stream, "w") as archive:
+    with open(file := memory_file("served"), "wb", closefd=False) as stream, ZipFile(stream, "w") as archive:
         archive.writestr("sitecustomize.py", _SITECUSTOMIZE)
         archive.writestr(served_elsewhere.TEXTS_FILE, marshal.dumps(dict(texts), _OLD_MARSHAL_FORMAT))
     return file

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from meshcut.errors import BadInput
+from meshcut.system.descriptors import memory_file
 
 SOURCES_VARIABLE = "MESHCUT_SUBMITTED_SOURCES"
 
@@ -34,7 +35,7 @@ class SubmittedCode(msgspec.Struct, frozen=True):
 
     def offer(self) -> dict[str, str]:
         """Returns the variables under which this process's children read these texts in place of the files'."""
-        with open(file := os.memfd_create("sources"), "wb", closefd=False) as stream:
+        with open(file := memory_file("sources"), "wb", closefd=False) as stream:
             texts = {os.path.realpath(path): text for path, text in self.texts.items()}
             folders = tuple(map(os.path.realpath, self.folders))
             stream.write(msgspec.msgpack.encode(SubmittedCode(texts, self.time, folders, self.digests, self.checksums)))

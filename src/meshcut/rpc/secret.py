@@ -18,6 +18,7 @@ import msgspec
 
 from meshcut.errors import BadInput
 from meshcut.permissions import is_pods_secret, refuse_if_exposed
+from meshcut.system.descriptors import memory_file
 
 MIN_SECRET_BYTES = 32
 """A password is too weak, because anyone who connects sees the certificate and can test guesses against it."""
@@ -108,7 +109,7 @@ def tls_context(secret: Secret, *, server: bool) -> ssl.SSLContext:
     else:
         context.set_alpn_protocols([secret.priority_token])
     # The ssl module loads keys only from paths. This one is in memory and vanishes when closed.
-    with open(os.memfd_create("identity"), "w") as file:
+    with open(memory_file("identity"), "w") as file:
         file.write(secret.private_key + secret.certificate)
         file.flush()
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")

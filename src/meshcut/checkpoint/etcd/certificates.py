@@ -26,6 +26,7 @@ from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc import Secret
 from meshcut.rpc.address import is_ip
+from meshcut.system.descriptors import memory_file
 
 
 class TlsFiles(NamedTuple):
@@ -79,7 +80,7 @@ def _files_in_memory(secret_file: str, hosts: tuple[str, ...], pid: str) -> TlsF
     """Returns files that last as long as this process, whatever becomes of its disk. Only its user can open them."""
     secret, paths = Secret.read(secret_file), []
     for name, content in zip(TLS_FILE_NAMES, _issue(secret, hosts), strict=True):
-        descriptor = os.memfd_create(name)
+        descriptor = memory_file(name)
         os.write(descriptor, content)
         paths.append(f"/proc/{pid}/fd/{descriptor}")
     ca, cert, key = paths

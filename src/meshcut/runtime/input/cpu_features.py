@@ -20,6 +20,7 @@ from meshcut.rpc import BlockingChannel, frames
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.messages import Load, MakeAgain, MakeBatches
+from meshcut.system.descriptors import memory_file
 
 VARIABLE = "NPY_DISABLE_CPU_FEATURES"
 IN_USE = tuple(np.show_config("dicts")["SIMD Extensions"].get("found", ()))
@@ -61,7 +62,7 @@ class RestartingChannel(BlockingChannel):
     def _start_again(self, variables: dict[str, str], request: object) -> NoReturn:
         """Any earlier requests are of a generation that has ended, since the features stay the same within one."""
         bodies = [bytes(frames.encode(each)[frames.LENGTH.size :]) for each in (self._setup, self._load, request)]
-        os.write(file := os.memfd_create("requests", 0), msgspec.msgpack.encode(bodies))
+        os.write(file := memory_file("requests", inheritable=True), msgspec.msgpack.encode(bodies))
         self._socket.set_inheritable(True)
         signal.pthread_sigmask(signal.SIG_BLOCK, processes.STOP_SIGNALS)
         code = f"import {__name__} as own; own.go_on({self._module!r}, {self._socket.fileno()}, {file})"

@@ -24,6 +24,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from meshcut.runtime.os import processes
+from meshcut.system.descriptors import process_handle
 from meshcut.threads import read_status
 
 CLEANUP_S = 2.0
@@ -131,7 +132,7 @@ def _open_handles(pids: list[int], stack: contextlib.ExitStack) -> list[int]:
     handles = []
     for pid in pids:
         with contextlib.suppress(OSError):
-            handles.append(os.pidfd_open(pid))
+            handles.append(process_handle(pid))
             stack.callback(os.close, handles[-1])
     return handles
 

@@ -15,6 +15,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from meshcut.stop_signals import STOP_SIGNALS as STOP_SIGNALS
+from meshcut.system.descriptors import memory_file
 from meshcut.threads import HELPER_PREFIX, PAUSED_STATES, read_stat, read_status, thread_states
 
 FAULT_AROUND_BYTES = 256 << 10
@@ -225,12 +226,12 @@ class MemoryFile:
 
     def __init__(self, name: str) -> None:
         self._name = name
-        self.fd = os.memfd_create(name)
+        self.fd = memory_file(name)
         self.path = f"/proc/{os.getpid()}/fd/{self.fd}"
 
     def replace(self, content: bytes) -> None:
         """Replaces the content atomically. Processes that have the file open keep the old content."""
-        with open(os.memfd_create(self._name), "wb") as file:
+        with open(memory_file(self._name), "wb") as file:
             file.write(content)
             file.flush()
             os.dup2(file.fileno(), self.fd, inheritable=False)

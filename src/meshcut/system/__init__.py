@@ -1,0 +1,1 @@
+"""What Meshcut asks of the operating system."""

@@ -1,0 +1,30 @@
+"""Descriptors for files in memory and for processes, on every build of Python.
+
+The `os` module has only the calls that Python's builder had. conda-forge builds against an old C library, so its Python
+has neither `os.memfd_create` nor `os.pidfd_open`, whatever the machine offers. These call the machine's own library.
+"""
+
+import ctypes
+import os
+
+_MFD_CLOEXEC = 1
+_SYS_PIDFD_OPEN = 434
+"""The number is the same on every architecture. The C library has a function for this call only since glibc 2.36."""
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def memory_file(name: str, *, inheritable: bool = False) -> int:
+    """Returns the descriptor of a new, empty file in memory (a memfd). The name only shows in /proc."""
+    return _checked(_libc.memfd_create(os.fsencode(name), 0 if inheritable else _MFD_CLOEXEC))
+
+
+def process_handle(pid: int) -> int:
+    """Returns a descriptor that becomes readable when the process ends (a pidfd)."""
+    return _checked(_libc.syscall(ctypes.c_long(_SYS_PIDFD_OPEN), ctypes.c_long(pid), ctypes.c_long(0)))
+
+
+def _checked(descriptor: int) -> int:
+    if descriptor < 0:
+        number = ctypes.get_errno()
+        raise OSError(number, os.strerror(number))
+    return descriptor
