@@ -9,6 +9,7 @@ import pytest
 
 from meshcut.system.descriptors import memory_file, process_handle
 
+PROGRAM = [sys.executable, "-m", "meshcut.cli"]
 OLD_BUILD = """
 import os, signal
 for module, name in (os, "memfd_create"), (os, "pidfd_open"), (os, "copy_file_range"), (signal, "pidfd_send_signal"):
@@ -39,7 +40,7 @@ def test_a_handle_becomes_readable_when_its_process_ends():
 @pytest.mark.processes
 def test_a_run_needs_none_of_the_newer_calls(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(OLD_BUILD)
-    command = [sys.executable, "-m", "meshcut", "train", "examples/demo.py", "--mesh", "data=2,model=1", "--steps", "2"]
+    command = [*PROGRAM, "train", "examples/demo.py", "--mesh", "data=2,model=1", "--steps", "2"]
     environment = os.environ | {"PYTHONPATH": str(tmp_path)}
     done = subprocess.run([*command, "--run-dir", tmp_path / "run"], env=environment, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
