@@ -5,6 +5,7 @@ import gzip
 import lzma
 import os
 import pickle
+import struct
 from pathlib import Path
 
 import numpy as np
@@ -64,6 +65,38 @@ def test_dtype_is_for_the_raw_files_of_a_mixed_corpus():
     np.save("a.npy", WIDE)
     NARROW.tofile("b.bin")
     assert sequences(["*.npy", "*.bin"], dtype=np.uint16) == cut(WIDE, NARROW)
+
+
+INDEX = [(start, 50) for start in range(0, 1000, 50)]
+
+
+@pytest.mark.parametrize("tokens", [NARROW, WIDE], ids=["narrow", "wide"])
+@pytest.mark.parametrize("protocol", [3, 5])
+def test_only_the_tokens_of_modalities_files_are_read(tokens, protocol):
+    packed = struct.pack("<QI", tokens.nbytes, tokens.itemsize) + tokens.tobytes() + pickle.dumps(INDEX, protocol)
+    Path("train.pbin").write_bytes(packed)
+    assert sequences("train.pbin") == cut(tokens)
+    Path("train.pbin").write_bytes(packed[:500])
+    with pytest.raises(BadInput, match="cut off"):
+        sequences("train.pbin", dtype=tokens.dtype)
+
+
+FRAMES = {
+    "count": (struct.pack("<Q", len(NARROW)), b""),
+    "bytes and more": (struct.pack("<QQ", NARROW.nbytes, 7), b""),
+    "big-endian, with an index": (struct.pack(">Q", NARROW.nbytes), pickle.dumps(INDEX, 2)),
+    "index": (b"", pickle.dumps(INDEX, 4)),
+    "long index": (b"", pickle.dumps([(start, 1) for start in range(99_999)], 4)),
+}
+
+
+@pytest.mark.parametrize("name", FRAMES)
+def test_a_raw_file_with_an_unknown_header_or_index_is_refused(name):
+    header, index = FRAMES[name]
+    odd = b"\0" * (len(index) % 2) if not header else b""  # A file of an odd size is refused in any case.
+    Path("train.bin").write_bytes(header + NARROW.tobytes() + odd + index)
+    with pytest.raises(BadInput, match=r"header that gives its length|ends with a pickle"):
+        sequences("train.bin", dtype=np.uint16 if len(index) % 2 == len(odd) else np.uint8)
 
 
 def write_raw(path, array):

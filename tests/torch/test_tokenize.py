@@ -82,6 +82,35 @@ def test_json_lines_give_the_same_tokens_however_they_were_saved(tokenizer, name
     assert tokens_of(name, tokenizer) == expected(tokenizer, DOCUMENTS)
 
 
+def write_parquet(path, options=None, **columns):
+    import pyarrow.parquet
+
+    pyarrow.parquet.write_table(pyarrow.table(columns), path, **options or {})
+
+
+@pytest.mark.parametrize("options", [{}, {"row_group_size": 3, "compression": "zstd", "use_dictionary": False}])
+def test_parquet_gives_the_tokens_of_its_column_whatever_its_name(tokenizer, options):
+    write_parquet("part-0", options, id=range(14), text=[*DOCUMENTS, ""])
+    write_parquet("part-1.parquet", options, text=DOCUMENTS[:0])
+    write_parquet("part-2.parquet", options, text=DOCUMENTS * 6)
+    assert tokens_of("part-*", tokenizer) == expected(tokenizer, DOCUMENTS * 7)
+
+
+@pytest.mark.parametrize(
+    ("columns", "cause"),
+    [
+        ({"content": ["x"]}, 'no "text" among content'),
+        ({"text": ["x", None]}, '"text" is null in row 2'),
+        ({"text": [[1, 2]]}, r'"text" is \[1, 2\] in row 1'),
+    ],
+)
+def test_a_parquet_file_without_texts_is_refused(tokenizer, columns, cause):
+    write_parquet("a.parquet", **columns)
+    with pytest.raises(BadInput, match=cause):
+        tokens_of("a.parquet", tokenizer)
+    assert os.listdir() == ["a.parquet"]
+
+
 @pytest.mark.parametrize("kind", ["bytes", "spaces"])
 def test_a_long_text_is_tokenised_in_parts_as_it_would_be_whole(tokenizer, kind):
     Path("a.txt").write_text(text := "\n".join(DOCUMENTS), newline="\r\n")
@@ -110,7 +139,8 @@ BAD = [
     ("a.txt", "text".encode("utf-16-le"), "--encoding"),
     ("a.txt", JSONL.encode(), "--format jsonl"),
     ("a.csv", b"id,text\n1,x\n", "it is a table"),
-    ("a.parquet", b"PAR1\x15\x04", "Parquet"),
+    ("a.parquet", b"PAR1\x15\x04", "whole"),
+    ("a.parquet.gz", gzip.compress(b"PAR1\x15\x04"), "Parquet as a plain file"),
     ("a.jsonl", b"version https://git-lfs.github.com/spec/v1\n", "LFS pointer"),
     ("a.jsonl", b"\n", "no text"),
     *((f"a.txt.{suffix}", compress(DOCUMENTS[0].encode())[:-20], "whole") for suffix, compress in COMPRESSORS.items()),

@@ -60,10 +60,11 @@ def tokenize(
     The same documents in the same order give the same bytes, however many processes there are.
 
     Args:
-        files: A pattern, a folder or a list of those. They may be compressed with gzip, Zstandard, xz or bzip2.
+        files: A pattern, a folder or a list of those. They are Parquet, or else text or JSON Lines, which may be
+            compressed with gzip, Zstandard, xz or bzip2.
         out_dir: The folder to create. It may exist if it is empty.
         tokenizer: A model on the Hugging Face Hub, a folder with its files, or a tokenizer.json.
-        field: The key of the text in each line of JSON.
+        field: The key of the text in each line of JSON, or its column in Parquet.
         format: "jsonl" for a document on each line, or "text" for one in each file. By default the suffix says.
         encoding: The encoding of the files.
         separator: The token that follows each document, or "" for none. By default it is the tokenizer's `eos_token`.

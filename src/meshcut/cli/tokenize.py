@@ -22,13 +22,13 @@ LINE_EVERY_S = 10.0
 
 def tokenize(
     files: Annotated[
-        list[str], typer.Argument(help="Text or JSON Lines: files, folders or patterns, also compressed.")
+        list[str], typer.Argument(help="Text, JSON Lines or Parquet: files, folders or patterns, also compressed.")
     ],
     out_dir: Annotated[Path, typer.Argument(help="A new or empty folder.")],
     tokenizer: Annotated[
         str, typer.Option(metavar="NAME", help="A model on the Hugging Face Hub, its folder, or a tokenizer.json.")
     ],
-    field: Annotated[str, typer.Option(help="The key of the text in each line of JSON.")] = "text",
+    field: Annotated[str, typer.Option(help="The key or the column that has the text.")] = "text",
     format: Annotated[
         str | None, typer.Option(metavar="jsonl|text", help="By default each file's suffix says.")
     ] = None,

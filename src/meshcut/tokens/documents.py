@@ -1,4 +1,4 @@
-"""Reads files of text or of JSON Lines, compressed or not, as chunks that can be tokenised apart from each other."""
+"""Reads text and JSON Lines, compressed or not, and Parquet, as chunks that can be tokenised apart from each other."""
 
 import bz2
 import gzip
@@ -14,6 +14,7 @@ from typing import IO, Any, NamedTuple
 import zstandard
 
 from meshcut.errors import BadInput
+from meshcut.tokens import parquet
 from meshcut.tokens.sniffing import refuse_other_formats, refuse_placeholder
 
 FORMATS = ("text", "jsonl")
@@ -74,7 +75,17 @@ class Lines(NamedTuple):
         return text
 
 
-Chunk = Piece | Lines
+class Texts(NamedTuple):
+    """Consecutive documents of a table."""
+
+    texts: list[str]
+
+    def pieces(self) -> Iterator[Piece]:
+        """Empty documents are passed over."""
+        return (Piece(text) for text in self.texts if text)
+
+
+Chunk = Piece | Lines | Texts
 
 
 def read_chunks(
@@ -82,10 +93,13 @@ def read_chunks(
 ) -> Iterator[Chunk]:
     """Yields a file's chunks in order, and calls `advance` with the number of its bytes that each has taken.
 
-    A file of text is one document. Without a `format`, the file's name says which it is.
+    A file of text is one document. Parquet is known by its first bytes. For others, the `format` or the name tells.
     """
     suffixes = {suffix.lower() for suffix in PurePath(path).suffixes[-2:]}
     try:
+        if parquet.is_parquet(path):
+            yield from _grouped(parquet.read_texts(path, field, advance))
+            return
         if not format and suffixes & _TABLE_SUFFIXES:
             raise ValueError("it is a table. Convert it to JSON Lines, or give --format text to take it as it is")
         with (
@@ -132,7 +146,7 @@ def _decompressed(path: str, stored: "io.BufferedReader[_Counted]") -> Any:
     }
     file = next((opener(stored) for magic, opener in openers.items() if re.match(magic, stored.peek(16))), stored)
     refuse_placeholder(head := file.peek(512))
-    refuse_other_formats(path, head, may_be_text=True, advice="Convert it to text or to JSON Lines")
+    refuse_other_formats(path, head, may_be_text=True, advice="Give text, JSON Lines, or Parquet as a plain file")
     return file
 
 
@@ -163,6 +177,18 @@ def _lines(file: IO[str], path: str, field: str) -> Iterator[Lines]:
     while lines := file.readlines(CHUNK_CHARACTERS):
         yield Lines(path, number, lines, field)
         number += len(lines)
+
+
+def _grouped(texts: Iterator[str]) -> Iterator[Texts]:
+    group: list[str] = []
+    characters = 0
+    for text in texts:
+        group.append(text)
+        characters += len(text) + 1
+        if characters >= CHUNK_CHARACTERS:
+            yield Texts(group)
+            group, characters = [], 0
+    yield Texts(group)
 
 
 def _parts(file: IO[str], may_be_json: bool) -> Iterator[Piece]:

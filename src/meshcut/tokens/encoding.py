@@ -10,7 +10,7 @@ import numpy as np
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
 from meshcut.errors import BadInput
-from meshcut.tokens.documents import Chunk, Lines
+from meshcut.tokens.documents import Chunk, Piece
 
 FILE_TOKENS = 1 << 28
 """The most tokens in a file."""
@@ -38,7 +38,7 @@ class Encoder:
 
     def encode(self, chunk: Chunk) -> tuple[np.ndarray, int]:
         """Returns a chunk's tokens, and the number of documents that end in it."""
-        pieces = list(chunk.pieces()) if isinstance(chunk, Lines) else [chunk]
+        pieces = [chunk] if isinstance(chunk, Piece) else list(chunk.pieces())
         parts = []
         for piece, ids in zip(pieces, self._ids([piece.before + piece.text for piece in pieces]), strict=True):
             parts.append(ids[len(self._ids([piece.before])[0]) :] if piece.before else self._start + ids)

@@ -4,6 +4,7 @@
     llm.c       256 int32s come first: a magic number, a version and the number of tokens
     Megatron    X.bin is raw, and X.idx gives its dtype, and the length and offset of each sequence
     Dolma       X.npy is raw despite its name, and X.csv.gz gives the first and last token of each document
+    Modalities  12 bytes give the size of the tokens and the width of each, and a pickled index follows the tokens
     raw         nothing says, as in nanoGPT's files, so the user's `dtype` does
 
 Whatever is stated is checked against the file's size, so a file that is cut off is never read as a shorter one.
@@ -36,6 +37,7 @@ _HEAD_BYTES = 4096
 _LLMC_HEADER_BYTES = 1024
 _LLMC_MAGICS = {20240520: 1, 20240801: 7}
 """The version that goes with each magic number."""
+_MODALITIES_HEADER = struct.Struct("<QI")
 _MEGATRON_MAGIC = b"MMIDIDX\0\0" + struct.pack("<Q", 1)
 _MEGATRON_HEADER = struct.Struct("<17xBQQ")
 _MEGATRON_DTYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2", 9: "<u4", 10: "<u8"}
@@ -125,7 +127,12 @@ def describe_file(path: str, dtype: np.dtype[np.integer] | None, listed: "AnyPat
             found = _megatron(path, index, size, dtype) if path.endswith(".bin") else _dolma(path, index, size)
             if found:
                 return found
-        return _with_likeness(_raw(path, head, size, dtype), head, source)
+        with source.open("rb") as file:
+            if packed := _modalities(path, head, size, file):
+                return packed
+            raw = _raw(path, head, size, dtype)
+            sniffing.refuse_framing(file, head, size, raw.dtype.itemsize)
+        return _with_likeness(raw, head, source)
     except (OSError, ValueError) as error:
         raise BadInput(f"Cannot read tokens from {path}: {error}.") from None
 
@@ -175,6 +182,17 @@ def _llmc(path: str, head: bytes, size: int) -> TokenFile:
     dtype = np.dtype("<u2" if version == 1 else "<u4")
     _require_size(size, _LLMC_HEADER_BYTES + count * dtype.itemsize, f"its llm.c header ({count:,} of {dtype})")
     return TokenFile(path, "llm.c", dtype, (count,), _LLMC_HEADER_BYTES)
+
+
+def _modalities(path: str, head: bytes, size: int, file: BinaryIO) -> TokenFile | None:
+    """The header has no magic number, so it counts only if a pickle begins where it says that the tokens end."""
+    start = _MODALITIES_HEADER.size
+    token_bytes, width = _MODALITIES_HEADER.unpack_from(head.ljust(start, b"\0"))
+    if width in (1, 2, 4) and token_bytes % width == 0 and sniffing.has_pickle_at(file, start + token_bytes, size):
+        return TokenFile(path, "Modalities", np.dtype(f"<u{width}"), (token_bytes // width,), start)
+    if path.endswith(".pbin") and width in (1, 2, 4) and start + token_bytes >= size:
+        raise ValueError(f"it is cut off: its header promises {token_bytes:,} bytes and an index. Copy it again")
+    return None
 
 
 def _megatron(path: str, index: str, size: int, declared: np.dtype[np.integer] | None) -> TokenFile | None:

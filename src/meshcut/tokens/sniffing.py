@@ -6,6 +6,7 @@ What is found here only ever refuses a file, by a ValueError with the cause. It 
 import codecs
 import os
 import re
+from typing import BinaryIO
 
 import numpy as np
 
@@ -31,6 +32,9 @@ _SIGNATURES = {
 }
 _OTHER_SUFFIXES = {".pkl", ".pickle", ".pt", ".pth", ".tfrecord", ".tfrecords", ".array_record", ".arrayrecord", ".mds"}
 """Formats whose first bytes do not always tell."""
+_HEADER_BYTES = (8, 12, 16, 24, 32, 64)
+_TAIL_BYTES = (1 << 16) + 4096
+"""A pickle's last frame is no longer, unless one of its items is large."""
 _CONTROL_CHARACTERS = re.compile("[\0-\x08\x0e-\x1f\x7f]")
 _LEAST_NUMBERS = 16
 _LEAST_TEXT_BYTES = 32
@@ -52,6 +56,34 @@ def refuse_other_formats(path: str, head: bytes, may_be_text: bool, advice: str 
         raise ValueError(f"it is a {suffix} file. {advice or _CONVERT}, or leave it out of the pattern")
     if not may_be_text and _is_text(head):
         raise ValueError("it is text. Turn it into tokens with `meshcut tokenize`, or leave it out of the pattern")
+
+
+def refuse_framing(file: BinaryIO, head: bytes, size: int, token_bytes: int) -> None:
+    """Refuses a file of any format whose own numbers show that it has a header or an index around its tokens.
+
+    Each test is an equation with the file's size, which tokens hardly ever meet by chance.
+    """
+    # One token of eight bytes is a small number too, so such a file's first word says nothing.
+    for word in {int.from_bytes(head[:8], order) for order in ("little", "big")} - {0} if token_bytes < 8 else ():
+        for header in _HEADER_BYTES:
+            if size - header in (word, word * token_bytes) or has_pickle_at(file, header + word, size):
+                raise ValueError(f"it begins with a header that gives its length. {_CONVERT}")
+    file.seek(max(size - _TAIL_BYTES, 0))
+    tail = file.read(_TAIL_BYTES)
+    frames = re.finditer(rb"(?=\x95(.{4})\0{4})", tail, re.DOTALL) if tail.endswith(b".") else ()
+    if any(frame.start() + 9 + int.from_bytes(frame[1], "little") == len(tail) for frame in frames):
+        raise ValueError(f"it ends with a pickle, such as an index of its documents. {_CONVERT}")
+
+
+def has_pickle_at(file: BinaryIO, offset: int, size: int) -> bool:
+    """Tells whether the rest of a file begins and ends as a pickle does. Nothing is unpickled."""
+    if not offset + 3 < size:
+        return False
+    file.seek(offset)
+    if not re.fullmatch(rb"\x80[\x02-\x05]", file.read(2)):
+        return False
+    file.seek(size - 1)
+    return file.read(1) == b"."
 
 
 def likeness(first: np.ndarray, count: int) -> str:
