@@ -4,15 +4,12 @@ A marked metric is a plain dict whose keys start with "#", so it passes through 
 it by the end of its leaves' names.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 
 from meshcut.media import kind_of
-
-Shapes = Sequence[tuple[int, ...]]
-"""The shapes of one batch's leaves."""
 
 _SUM, _MAX, _MIN, _MEAN, _WEIGHT = "#sum", "#max", "#min", "#mean", "#weight"
 _COMBINE = {_SUM: np.add, _MAX: np.maximum, _MIN: np.minimum, _MEAN: np.add}
@@ -70,30 +67,6 @@ class Totals:
         with np.errstate(invalid="ignore", divide="ignore"):
             means = {name: self._totals[name] / weight for name, weight in self._weights.items()}
         return {name: np.asarray(total) for name, total in (self._totals | means).items()}
-
-
-def count_examples(batch: Shapes, kinds: Sequence[Shapes]) -> int | None:
-    """Returns a batch's length along the dimension in which a set's `kinds` of batch differ, or else 1.
-
-    Arrays that differ in their rows must agree on each kind's share of the examples, or the result is None.
-    A later dimension than the first counts only if every array differs. So the examples may come second, after the
-    time, but sequences that are padded to another length beside the same number of labels weigh the same.
-    """
-    leaves = [alike for alike in zip(batch, *kinds, strict=True) if alike[0]]
-    if uneven := [alike for alike in leaves if len({shape[0] for shape in alike}) > 1]:
-        counts = ([shape[0] for shape in alike] for alike in uneven)
-        return next((rows[0] for rows in counts if all(_follows(rows, alike) for alike in uneven)), None)
-    dims = (enumerate(zip(*alike, strict=True)) for alike in leaves)
-    differing = [(dim, sizes[0]) for each in dims for dim, sizes in each if len(set(sizes)) > 1]
-    _, size = min(differing, key=lambda pair: pair[0], default=(0, 1))
-    return size if all(len(set(alike)) > 1 for alike in leaves) else 1
-
-
-def _follows(counts: Sequence[int], shapes: Shapes) -> bool:
-    """Returns whether an array's rows are in proportion to `counts`. A vector of offsets has one entry more."""
-    rows = np.array([shape[0] for shape in shapes])
-    readings = [rows, rows - 1] if len(shapes[0]) == 1 else [rows]
-    return any((each * sum(counts) == np.multiply(counts, each.sum())).all() for each in readings)
 
 
 def is_plain(leaf: str) -> bool:

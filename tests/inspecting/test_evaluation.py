@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.combining import Totals, count_examples
+from meshcut.combining import Totals
 from meshcut.corpus import recording_sources
 from meshcut.data import Examples, TokenFiles
 from meshcut.frontend.trace import trace_job
@@ -15,7 +15,7 @@ ROWS = np.arange(22, dtype=np.int32).reshape(11, 2)
 
 
 def rows_of(data, **options) -> list[list]:
-    batch, length = meshcut.Evaluation(print, data, **options).batches
+    batch, length, *_ = meshcut.Evaluation(print, data, **options).batches
     return [np.asarray(jax.tree.leaves(batch(number))[0]).tolist() for number in range(length)]
 
 
@@ -81,23 +81,38 @@ def test_data_that_cannot_be_evaluated_on_is_refused(data, options, text):
 
 
 @pytest.mark.parametrize(
-    ("first", "last", "weights"),
+    ("data", "options", "examples"),
     [
-        ([(4, 8), (8,)], [(3, 2), (8,)], [4, 3]),
-        ([(8, 4), ()], [(8, 3), ()], [4, 3]),
-        ([(4, 8), (4,)], [(4, 2), (4,)], [1, 1]),
-        ([(6,), (30,)], [(2,), (6,)], [30, 6]),
-        ([(6,), (5, 3), (20, 7)], [(2,), (1, 3), (4, 7)], [5, 1]),
+        (ROWS, {"batch_size": 4}, (4, 3)),
+        (ROWS, {"batch_size": 4, "count": 2}, (4, 4)),
+        (ROWS[:8], {"batch_size": 4}, (4, 4)),
+        ([{"x": row} for row in ROWS], {"batch_size": 5}, (5, 1)),
+        (Examples(ROWS, 4), {}, (4, 3)),
+        ([ROWS[:4], ROWS[4:8], ROWS[8:]], {}, None),
+        (lambda number: ROWS[4 * number :][:4], {"count": 3}, None),
     ],
 )
-def test_a_last_batch_weighs_as_its_examples_and_not_as_its_padding(first, last, weights):
-    assert [count_examples(batch, [first, last]) for batch in (first, last)] == weights
+def test_examples_are_counted_only_in_batches_that_meshcut_has_cut(data, options, examples):
+    assert meshcut.Evaluation(print, data, **options).batches.examples == examples
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Six padded rows beside their labels have these shapes.")
-def test_examples_that_come_second_are_counted_beside_an_array_that_keeps_its_shape():
-    first, last = ([(6,), (6, examples)] for examples in (5, 1))
-    assert [count_examples(batch, [first, last]) for batch in (first, last)] == [5, 1]
+@pytest.mark.parametrize(
+    ("first", "last"),
+    [
+        ([(4, 8), (8,)], [(3, 2), (8,)]),
+        ([(8, 4), ()], [(8, 3), ()]),
+        ([(4, 8), (4,)], [(4, 2), (4,)]),
+        ([(6,), (6, 5)], [(6,), (6, 1)]),  # The examples come second, beside an array that keeps its shape.
+        ([(6,), (30,)], [(2,), (30,)]),  # Only the offsets are shorter.
+    ],
+)
+def test_a_plain_metric_of_the_jobs_own_uneven_batches_is_refused_before_any_step(first, last, tmp_path):
+    batches = [tuple(np.ones(shape, np.float32) for shape in shapes) for shapes in (first, last)]
+    evaluations = {"valid": meshcut.Evaluation(lambda state, batch: {"loss": batch[0].mean()}, batches)}
+    job = meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations)
+    with pytest.raises(meshcut.BadInput, match=r"`loss` as meshcut\.Mean"):
+        meshcut.train(job, steps=1, run_dir=tmp_path / "run", eval_every=1, observers=[])
+    assert not list(tmp_path.glob("run/log/*"))
 
 
 def job_of_graphs(evaluate):

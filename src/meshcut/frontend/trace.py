@@ -1,6 +1,5 @@
 """Traces the user's functions into graphs, from shapes alone, so the state never has to exist on one machine."""
 
-import inspect
 import logging
 import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -100,7 +99,7 @@ def _evaluations(job: Job) -> dict[str, tuple[Callable[[Any, Any], Any], Any]]:
         found["evaluate"] = job.evaluate, _batch_shapes(job.eval_batch, "eval_batch")
     for name, each in job.evaluations.items():
         with user_code(f'reading the data of the evaluation "{name}"', remedy=""):
-            make, length = each.batches
+            make, length, _, is_computed = each.batches
         first, last = (_batch_shapes(make, f"{name}'s batch", number) for number in (0, length - 1))
         found[SET_PREFIX + name] = each.evaluate, first
         kinds = [{path: (x.dtype, x.ndim) for path, x in named_leaves(one).items()} for one in (first, last)]
@@ -109,7 +108,7 @@ def _evaluations(job: Job) -> dict[str, tuple[Callable[[Any, Any], Any], Any]]:
                 f'The last batch of the evaluation "{name}" has {_listed(last)}, and the first has '
                 f"{_listed(first)}. It may be shorter, but needs the same leaves and dtypes."
             )
-        for number in range(1, 1 if inspect.isfunction(each.data) else min(length - 1, COMPARED_BATCHES)):
+        for number in range(1, 1 if is_computed else min(length - 1, COMPARED_BATCHES)):
             if leaf_types(other := _batch_shapes(make, f"{name}'s batch", number)) != leaf_types(first):
                 raise BadInput(
                     f'Batch {number} of the evaluation "{name}" has {_listed(other)}, and the first has '

@@ -12,7 +12,7 @@ from meshcut.corpus import forget_source
 from meshcut.data import Examples, Rows
 from meshcut.errors import BadInput
 
-COMPARED_BATCHES = 4
+COMPARED_BATCHES = 16
 """This many of a set's first batches are compared before a run starts, unless the job's own function makes them."""
 NUMBER = "_number"
 """The leaf with the number of a PyTorch evaluation's batch, for its random numbers. No `batch_rules` apply to it."""
@@ -25,6 +25,21 @@ class Pass(NamedTuple):
     batch: Callable[[int], Any]
     length: int
     """The number of batches."""
+    examples: tuple[int, int] | None = None
+    """The examples in each batch and in the last one, if Meshcut has cut the batches. No shape tells these numbers."""
+    is_computed: bool = False
+    """Whether the job's own function makes the batches."""
+
+    @staticmethod
+    def cut(batch: Callable[[int], Any], examples: int, batch_size: int) -> "Pass":
+        """Returns the pass whose batches take so many examples in turn."""
+        return Pass(batch, -(-examples // batch_size), (batch_size, (examples - 1) % batch_size + 1))
+
+    def at_most(self, count: int | None) -> "Pass":
+        """Returns the pass over the first batches."""
+        if count is None or count >= self.length:
+            return self
+        return self._replace(length=int(count), examples=self.examples and (self.examples[0], self.examples[0]))
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,6 +47,7 @@ class Evaluation:
     """An evaluation over every batch of a data set. Only the last batch may have other shapes than the first.
 
     A plain metric is taken as a mean over its batch's examples. `meshcut.Mean`, `Sum`, `Max` and `Min` mark others.
+    If the job makes the batches itself and the last one has other shapes, every metric needs such a mark.
     """
 
     evaluate: Callable[[Any, Any], Any]
@@ -54,21 +70,21 @@ class Evaluation:
     @cached_property
     def batches(self) -> Pass:
         """The batches to evaluate on."""
-        batch, length = self._whole_pass()
-        if not length:
+        whole = self._whole_pass()
+        if not whole.length:
             raise BadInput("An Evaluation has no examples. Check where it reads them from.")
-        return Pass(batch, int(min(length, self.count or length)))
+        return whole.at_most(self.count)
 
     def _whole_pass(self) -> Pass:
         data, kind = self.data, type(self.data).__name__
         if hasattr(data, "examples_a_pass"):
             if self.batch_size not in (None, data.batch_size):
                 raise BadInput(f"An Evaluation's {kind} has its own batch size of {data.batch_size}. Give only that.")
-            return Pass(partial(_up_to_the_end, data), -(-data.examples_a_pass // data.batch_size))
+            return Pass.cut(partial(_up_to_the_end, data), data.examples_a_pass, data.batch_size)
         if callable(data):
             if not self.count:
                 raise BadInput("An Evaluation's data is a function. Say how many batches it has, with count=.")
-            return Pass(data, self.count)
+            return Pass(data, self.count, is_computed=True)
         if not (hasattr(data, "__getitem__") and hasattr(data, "__len__")):
             raise BadInput(f"An Evaluation's data is a {kind}, which cannot be indexed. Make a list of its batches.")
         if self.batch_size is None:
@@ -86,7 +102,7 @@ def _pass_over_rows(arrays: Any, size: int) -> Pass:
         found = " and ".join(str(each[0]) if each else "no" for each in sorted(lengths)) or "no"
         raise BadInput(f"An Evaluation's arrays have {found} rows. Give arrays with one row for each example.")
     ((rows,),) = lengths
-    return Pass(lambda at: jax.tree.map(lambda array: array[at * size : (at + 1) * size], arrays), -(-rows // size))
+    return Pass.cut(lambda at: jax.tree.map(lambda array: array[at * size : (at + 1) * size], arrays), rows, size)
 
 
 def _up_to_the_end(source: Any, number: int) -> Any:

@@ -74,7 +74,8 @@ def _batch_of_columns(columns: Any, size: int, number: int) -> Any:
 def _pass_of_loader(loader: Any, count: int | None) -> Pass:
     with _seeded(0):
         indices = list(loader.sampler)
-    return Pass(partial(_batch_of_loader, loader, indices), min(len(loader), count or len(loader)))
+    examples = len(indices) - len(indices) % loader.batch_size * loader.drop_last
+    return Pass.cut(partial(_batch_of_loader, loader, indices), examples, loader.batch_size).at_most(count)
 
 
 def _batch_of_loader(loader: Any, indices: list[Any], number: int) -> Any:

@@ -127,10 +127,10 @@ def job(
 class _OfProgram(Evaluation):
     """An evaluation of a program's state. The number of its batches is not known before `make` has run."""
 
-    length: Callable[[], int] = field(kw_only=True)
+    given: Callable[[], Pass] = field(kw_only=True)
 
     def _whole_pass(self) -> Pass:
-        return Pass(self.data, self.length())
+        return self.given()._replace(batch=self.data)
 
 
 class _Translation:
@@ -150,9 +150,12 @@ class _Translation:
         """
         whole, doing = one_pass(given, name), f'reading the data of the evaluation "{name}"'
 
-        def last_number() -> int:
+        def given_pass() -> Pass:
             with user_code(doing, remedy=""):
-                return whole().length - 1
+                return whole()
+
+        def last_number() -> int:
+            return given_pass().length - 1
 
         make = given.data if inspect.isroutine(given.data) else lambda number: whole().batch(number)
         first, last = (Batches(make, f"{name}'s batch", number, is_numbered=True) for number in (0, last_number))
@@ -166,7 +169,7 @@ class _Translation:
             def batch(number: int) -> Any:
                 return self.wall.batch(first, number, steps=1)
 
-            return _OfProgram(evaluate, batch, length=lambda: self.read_data(last_number) + 1)
+            return _OfProgram(evaluate, batch, given=lambda: self.read_data(given_pass))
 
         return with_program
 

@@ -4,8 +4,9 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX, Bundle
-from meshcut.combining import count_examples, is_plain
+from meshcut.combining import is_plain
 from meshcut.errors import BadInput
+from meshcut.job.evaluation import NUMBER, Evaluation
 from meshcut.runtime.protocol.set_batches import place_in_sets
 
 
@@ -24,29 +25,26 @@ def batch_at(position: int, lengths: Mapping[str, int], bundle: Bundle) -> SetBa
     return SetBatch(name, number, SET_PREFIX + name + LAST_BATCH * has_own)
 
 
-def examples_in(bundle: Bundle, function: str) -> int | None:
-    """Returns the weight of a function's batch among those of its set, or None if the shapes do not give one."""
-    shapes = {each: [leaf.shape for leaf in bundle.batch_of(each)] for each in _of_same_set(bundle, function)}
-    return count_examples(shapes[function], list(shapes.values()))
+def examples_of(evaluations: Mapping[str, Evaluation]) -> dict[str, tuple[int, int]]:
+    """Returns the `Pass.examples` of the sets whose batches Meshcut has cut."""
+    counts = {name: each.batches.examples for name, each in evaluations.items()}
+    return {name: (int(pair[0]), int(pair[1])) for name, pair in counts.items() if pair}
 
 
-def require_weights(bundle: Bundle) -> None:
-    """Refuses to evaluate a plain metric of a data set if the shapes do not say how much its last batch counts."""
-    for function in (each for each in bundle.evaluations if each + LAST_BATCH in bundle.functions):
-        plain = [leaf.name or "the metric" for leaf in bundle.results_of(function) if is_plain(leaf.name)]
-        if plain and function.startswith(SET_PREFIX) and examples_in(bundle, function) is None:
+def require_weights(bundle: Bundle, evaluations: Mapping[str, Evaluation]) -> None:
+    """Refuses to evaluate a plain metric of a data set if nothing says how much its last batch counts."""
+    for name, evaluation in evaluations.items():
+        function = SET_PREFIX + name
+        if function + LAST_BATCH not in bundle.functions or evaluation.batches.examples:
+            continue
+        if plain := [leaf.name or "the metric" for leaf in bundle.results_of(function) if is_plain(leaf.name)]:
             first, last = (
-                ", ".join(f"{leaf.name} {list(leaf.shape)}" for leaf in bundle.batch_of(each))
+                ", ".join(f"{leaf.name} {list(leaf.shape)}" for leaf in bundle.batch_of(each) if leaf.name != NUMBER)
                 for each in (function, function + LAST_BATCH)
             )
             raise BadInput(
-                f'The last batch of the evaluation "{function.removeprefix(SET_PREFIX)}" has {last}, and the first '
-                f"has {first}. Their rows are not in one proportion, so they do not say how much the last batch "
-                f"counts. Return `{plain[0]}` as meshcut.Mean(value, weight), with the number of things that it is "
-                "the mean of."
+                f'The last batch of the evaluation "{name}" has {last}, and the first has {first}. The job has made '
+                f"these batches, so only it knows how much the last one counts. Return `{plain[0]}` as "
+                "meshcut.Mean(value, weight), with the number of things that it is the mean of. Or give the "
+                "Evaluation the examples and a batch_size."
             )
-
-
-def _of_same_set(bundle: Bundle, function: str) -> list[str]:
-    name = function.removeprefix(SET_PREFIX).partition("/")[0]
-    return [each for each in bundle.evaluations if (each + "/").startswith(f"{SET_PREFIX}{name}/")]

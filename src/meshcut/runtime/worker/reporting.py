@@ -1,6 +1,6 @@
 """Collects what rank 0 reports of one step: metrics, evaluations, prints and a failed check. All are replicated."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -8,7 +8,8 @@ from meshcut.backends.effects import Transcript, count_arrays
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Block, Device
 from meshcut.combining import Totals, unmarked
-from meshcut.runtime.input.sets import batch_at, examples_in
+from meshcut.runtime.config import Program
+from meshcut.runtime.input.sets import batch_at
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.messages import StepMetrics
 from meshcut.runtime.protocol.metrics import Metrics, to_message
@@ -31,13 +32,16 @@ class StepReport:
         """Takes the results of the job's `evaluate`."""
         self._evaluation = to_message(unmarked(self._read("evaluate", results)))
 
-    def evaluate_sets(self, lengths: Mapping[str, int], call: Callable[[str], Sequence[Block]]) -> None:
+    def evaluate_sets(self, program: Program, call: Callable[[str], Sequence[Block]]) -> None:
         """Goes through every data set. `call` runs a function on the state and the next batch."""
+        lengths = program.set_lengths
         totals = {name: Totals() for name in lengths}
         for position in range(sum(lengths.values())):
             batch = batch_at(position, lengths, self._bundle)
             results = call(batch.function)
-            totals[batch.name].add(self._read(batch.function, results), examples_in(self._bundle, batch.function) or 1)
+            whole, last = program.set_examples.get(batch.name, (1, 1))
+            examples = last if batch.number == lengths[batch.name] - 1 else whole
+            totals[batch.name].add(self._read(batch.function, results), examples)
             del results  # The bound does not count them during the next call.
         combined = {f"{name}/{key}": each for name, total in totals.items() for key, each in total.result().items()}
         self._evaluation = (self._evaluation or {}) | to_message(combined)

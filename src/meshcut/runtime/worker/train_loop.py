@@ -269,7 +269,7 @@ class Worker(Participant):
 
         if "evaluate" in self._bundle.functions:
             report.add_evaluation(self._call("evaluate", step, batches))
-        report.evaluate_sets(self._program.set_lengths, call)
+        report.evaluate_sets(self._program, call)
 
     def _call(self, function: str, step: int, batches: BatchReader) -> list[Block]:
         """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""

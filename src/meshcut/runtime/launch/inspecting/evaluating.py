@@ -4,7 +4,6 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 from meshcut.errors import BadInput
-from meshcut.runtime.input.sets import require_weights
 from meshcut.runtime.launch.inspecting.scratch import Subject
 from meshcut.runtime.launch.request import Origin
 from meshcut.runtime.protocol.findings import Inspection
@@ -62,5 +61,4 @@ def _has_step_0(subject: Subject) -> bool:
 def _only_evaluate(compiled: "Compiled") -> tuple["Compiled", Inspection]:
     if not compiled.bundle.evaluations:
         raise BadInput("The job has nothing to evaluate. Give it `evaluations`, or `evaluate` and `eval_batch`.")
-    require_weights(compiled.bundle)
     return compiled, Inspection()
