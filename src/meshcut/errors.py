@@ -26,6 +26,10 @@ class BrokenRule(BadInput):
     forgotten what led up to that, and could train on."""
 
 
+class DataFault(BadInput):
+    """The job's data cannot make the batch that is asked for. No other try or machine would do better."""
+
+
 class NoPort(MeshcutError):
     """A worker finds no port to listen on. That may pass, as when a cable is out or paused workers hold the ports."""
 

@@ -1,6 +1,6 @@
 """Defines `Rows`, which users import from meshcut.data."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
 from typing import Any
@@ -8,7 +8,7 @@ from typing import Any
 import jax
 import numpy as np
 
-from meshcut.errors import BadInput
+from meshcut.errors import DataFault
 from meshcut.plain_numbers import as_annotated
 
 surroundings: ContextVar[Callable[[], AbstractContextManager[object]]] = ContextVar("surroundings", default=nullcontext)
@@ -47,14 +47,16 @@ class Rows:
             return self._load(range(*first.indices(self.shape[0])))[(slice(None), *rest)]
 
     def _load(self, numbers: range) -> np.ndarray:
+        return self._stack(numbers, map(self._row, numbers))
+
+    def _stack(self, numbers: range, given: Iterable[Any]) -> np.ndarray:
         rows = np.empty((len(numbers), *self.shape[1:]), self.dtype)
-        for place, number in enumerate(numbers):
-            row = np.asarray(self._row(number))
+        for place, (number, row) in enumerate(zip(numbers, map(np.asarray, given), strict=True)):
             if row.shape != self.shape[1:]:
-                raise BadInput(f"Row {number} has the shape {row.shape}, not {self.shape[1:]}. Pad examples alike.")
+                raise DataFault(f"Row {number} has the shape {row.shape}, not {self.shape[1:]}. Pad examples alike.")
             rows[place] = row
             if self.dtype.kind in "biu" and row.dtype != self.dtype and (rows[place] != row).any():
-                raise BadInput(
+                raise DataFault(
                     f"Row {number} has {row.dtype} values that {self.dtype} cannot hold. Give all examples one dtype."
                 )
         return rows

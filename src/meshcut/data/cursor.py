@@ -1,0 +1,219 @@
+"""Defines the cursor: the value that says where a run stands in its data. Every commit holds one.
+
+    reached = ...                      # each batch loader reports the places that its rows have come to
+    cursor = cursor.after(reached)     # the leader merges the reports of a step
+
+A place names the batch at which it holds. So one that nobody has reported on, as when a caller gives a step its batch,
+is still true, and a reader catches up from there.
+"""
+
+from collections.abc import Iterable, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+MOST_CALLED = 4096
+"""A commit has room for this many `Called`. A function that keeps making sources loses the oldest."""
+MOST_STATE_BYTES = 1 << 17
+"""A stored cursor keeps no more of its streams' own states, since a commit must fit in one request to etcd."""
+
+
+class Bookmark(msgspec.Struct, frozen=True, array_like=True):
+    """A stream's own state after some records of a pass. It counts only if it leads to the place that holds it."""
+
+    read: int
+    digest: int
+    state: bytes
+
+
+class Place(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """Where an indexed source stands, or one lane of a stream."""
+
+    step: int
+    """The number of the batch that begins here."""
+    passes: int = 0
+    taken: int = 0
+    """How many records the pass has given. It ends only when a record beyond its last is needed."""
+    tokens: int = 0
+    """How much of the next record has been packed."""
+    read: int = 0
+    """How many records of the pass a lane has looked at."""
+    digest: int | None = 0
+    """A hash of those records, or None if the user has vouched for the place."""
+    bookmark: Bookmark | None = None
+
+
+class Form(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """What gives a source's places their meaning."""
+
+    size: int = 0
+    """The records of a pass, or 0 if they cannot be counted."""
+    lanes: int = 0
+    """0 for a source whose rows are read by their positions."""
+    shuffle: int = 0
+    """A hash of all that its shuffle depends on, or 0 if it has none."""
+    length: int = 0
+    """The tokens of a record, for a source that cuts its own rows."""
+    block: int = 0
+    """The tokens that such a source keeps together."""
+
+
+class Standing(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """Where one named source stands."""
+
+    fingerprint: int | None
+    """None if no batch has come from the source since the user said where it goes on."""
+    form: Form
+    places: dict[int, Place] = {}
+    """By lane. A source that has no lanes has the key 0."""
+    answer: str = ""
+    """The last `--place` that was carried out, so that a command which is run again does not repeat it."""
+
+
+class Called(msgspec.Struct, frozen=True, array_like=True):
+    """A source that a plain `batch` function has called. It is never moved, and is recorded only to notice changes."""
+
+    order: int
+    batch_size: int
+    reached: int = 0
+    """The example after the furthest call."""
+
+
+class Offset(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Where release 0.2.0 or an earlier one has moved the calls of a source. The names are those in its commits."""
+
+    order: int
+    """The source's `order_hash`, plus the first batch of its stage."""
+    batch_size: int
+    calls: int = 0
+    """In format 2, one more than the highest number that the source was called with."""
+    offset: int = 0
+    offset_from: int = 0
+    """The first call to which the offset applies."""
+    epoch: int = 0
+    """If the calls go back once they reach this number, as in `source(n % 100)`, the offset wraps around there too."""
+
+    def examples(self, call: int) -> range | list[int]:
+        """Returns the positions of a call's examples."""
+        size, first = self.batch_size, call * self.batch_size
+        if call < self.epoch:
+            return [(first + self.offset + row) % (self.epoch * size) for row in range(size)]
+        first += self.offset if call >= self.offset_from and not self.epoch else 0
+        return range(first, first + size)
+
+
+class Reached(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What one machine can vouch for after a batch. A place lacks its bookmark if that has not changed."""
+
+    sources: dict[str, Standing] = {}
+    called: tuple[Called, ...] = ()
+
+
+class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
+    """All that decides a run's batches, other than its job."""
+
+    seed: int = 0
+    """What the shuffles and the transform follow. It is the seed with which the run, or its first parent, began."""
+    since: int = 0
+    """The batch at which the data last changed. A source or a lane that has no place yet begins there."""
+    sources: dict[str, Standing] = {}
+    """A source that has left the feed stays here."""
+    called: tuple[Called, ...] = ()
+    replaced: tuple[Called, ...] = ()
+    """What had been called before the data last changed."""
+    offsets: tuple[Offset, ...] = ()
+
+    def after(self, reports: Iterable[Reached]) -> "Cursor":
+        """Returns the cursor after a batch."""
+        reports = list(reports)
+        news: dict[str, Standing] = {}
+        for name, standing in (item for report in reports for item in report.sources.items()):
+            if name not in news:
+                known = self.sources.get(name, Standing(None, standing.form))
+                news[name] = replace(standing, places=dict(known.places), answer=known.answer)
+            places = news[name].places
+            places |= {lane: _with_bookmark(place, places.get(lane)) for lane, place in standing.places.items()}
+        called = [each for report in reports for each in report.called]
+        if not (news or called):
+            return self
+        return replace(self, sources=self.sources | news, called=furthest([*self.called, *called]))
+
+    def to_store(self) -> "Cursor":
+        """Returns the cursor with no more bookmarks than a commit has room for. The smallest ones stay."""
+        places = (place for standing in self.sources.values() for place in standing.places.values())
+        sizes = sorted(len(place.bookmark.state) for place in places if place.bookmark)
+        room = MOST_STATE_BYTES
+        for size in sizes:
+            room -= size
+            if room < 0:
+                return replace(self, sources={name: _without_states(x, size) for name, x in self.sources.items()})
+        return self
+
+
+class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a commit holds: the cursor after its step, and the two from which a resume makes earlier batches again."""
+
+    step: int = 0
+    now: Cursor = Cursor()
+    first: Cursor = Cursor()
+    """The cursor before the first batch of the commit's chain of hashes."""
+    undone: dict[str, Standing] = {}
+    """Where the sources of the last batch stood before it."""
+
+    @staticmethod
+    def beginning(step: int, cursor: Cursor) -> "Cursors":
+        """Returns those of a chain that has no batch yet."""
+        return Cursors(step, cursor, replace(cursor, called=(), replaced=()))
+
+    @property
+    def before_last(self) -> Cursor:
+        """The cursor before the last batch."""
+        return replace(self.now, sources=self.now.sources | self.undone, replaced=())
+
+    def after(self, step: int, reports: Iterable[Reached]) -> "Cursors":
+        """Returns the cursors after a step."""
+        before, now = self.now.sources, self.now.after(reports)
+        moved = (name for name, standing in now.sources.items() if standing is not before.get(name))
+        undone = {name: before.get(name) or Standing(None, now.sources[name].form) for name in moved}
+        return Cursors(step, now, self.first, undone)
+
+    def to_store(self) -> "Cursors":
+        """Returns them with no more bookmarks than a commit has room for."""
+        undone = Cursor(sources=self.undone).to_store().sources
+        return Cursors(self.step, self.now.to_store(), self.first.to_store(), undone)
+
+
+def find_misread(reports: Mapping[str, Reached]) -> tuple[str, str, str] | None:
+    """Returns the name of a source that two machines have read differently, and those two, if there is one."""
+    seen: dict[tuple[str, int | None], tuple[object, str]] = {}
+    for machine, report in reports.items():
+        for name, standing in report.sources.items():
+            facts: dict[int | None, object] = {None: (standing.fingerprint, standing.form)}
+            facts |= {lane: replace(place, bookmark=None) for lane, place in standing.places.items()}
+            for lane, fact in facts.items():
+                first, its_machine = seen.setdefault((name, lane), (fact, machine))
+                if first != fact:
+                    return name, its_machine, machine
+    return None
+
+
+def furthest(calls: Iterable[Called]) -> tuple[Called, ...]:
+    """Returns the furthest call of each source. Those that came last stay last."""
+    found: dict[tuple[int, int], Called] = {}
+    for call in calls:
+        known = found.pop((call.order, call.batch_size), call)
+        found[call.order, call.batch_size] = call if call.reached >= known.reached else known
+    return tuple(found.values())[-MOST_CALLED:]
+
+
+def _with_bookmark(place: Place, before: Place | None) -> Place:
+    if place.bookmark or not before or before.passes != place.passes:
+        return place
+    return replace(place, bookmark=before.bookmark)
+
+
+def _without_states(standing: Standing, size: int) -> Standing:
+    def without(place: Place) -> Place:
+        return replace(place, bookmark=None) if place.bookmark and len(place.bookmark.state) >= size else place
+
+    return replace(standing, places={lane: without(place) for lane, place in standing.places.items()})

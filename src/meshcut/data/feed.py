@@ -1,0 +1,266 @@
+"""Defines `Feed`, which users import from meshcut.data."""
+
+import bisect
+import functools
+import itertools
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from fractions import Fraction
+from numbers import Integral, Real
+from typing import Any, TypeVar
+
+import jax
+import numpy as np
+
+from meshcut.data import packing, placing
+from meshcut.data.cursor import Cursor
+from meshcut.data.examples import Examples
+from meshcut.data.mixture import Stage
+from meshcut.data.reader import Draw, Reader
+from meshcut.data.records import detached, hash_record
+from meshcut.data.sources import Indexed, Source, Streamed, positive
+from meshcut.data.stacking import Records, in_parts
+from meshcut.data.streams import Stream
+from meshcut.errors import BadInput
+from meshcut.nests import map_nests
+from meshcut.rows import Rows
+
+T = TypeVar("T")
+
+UNNAMED = "data"
+"""The name of a job's only source, if it has none of its own."""
+
+
+class Feed:
+    """A `batch` function that mixes named sources. A run records its place in each, and goes on from there.
+
+    Args:
+        sources: By name, each a `TokenFiles`, an `Examples`, a `Stream`, or a dataset.
+        weights: Each source's share of the rows, such as `{"web": 7, "code": 3}`. They are equal by default.
+        batch_size: The rows of a batch.
+        length: If it is given, documents are packed into rows of this many tokens.
+        collate: Makes a batch of a list of records. By default their fields are stacked.
+        transform: Takes a batch and a NumPy generator that is seeded for it, and returns the batch to train on.
+        parts: `collate` and `transform` get a batch in this many equal parts, so a machine reads only its own.
+
+    `weights`, `batch_size` and `length` may each map the numbers of batches to the value from there on.
+    """
+
+    def __init__(
+        self,
+        sources: Any,
+        weights: Mapping[Any, Any] | None = None,
+        batch_size: int | Mapping[int, int] | None = None,
+        length: int | Mapping[int, int] | None = None,
+        *,
+        collate: Callable[[list[Any]], Any] | None = None,
+        transform: Callable[[Any, np.random.Generator], Any] | None = None,
+        parts: int = 1,
+    ) -> None:
+        for name, function in (("collate", collate), ("transform", transform)):
+            if function is not None and not callable(function):
+                raise BadInput(f"The Feed's `{name}` is a {type(function).__name__}. Make it a function.")
+        self._collate, self._transform, self._parts = collate, transform, positive("parts", parts)
+        self._stages = _stages_of(_named(sources), weights, batch_size, length)
+        for stage in self._stages:
+            _require_even_split(stage, self._parts)
+        changes = itertools.pairwise(self._stages)
+        self.shape_changes = tuple(
+            stage.first for last, stage in changes if (last.batch_size, last.length) != (stage.batch_size, stage.length)
+        )
+
+    @property
+    def stages(self) -> Sequence[Stage]:
+        """What it takes in which batches."""
+        return self._stages
+
+    @property
+    def unnamed(self) -> frozenset[str]:
+        """The names that the user has not chosen. Such a source is known by its records alone."""
+        return frozenset()
+
+    def sources_of(self, name: str | None = None) -> list[Source]:
+        """Returns the sources that any stage has under a name, or all of them."""
+        found = (x for stage in self.stages for its_name, x in stage.sources.items() if name in (None, its_name))
+        return list(dict.fromkeys(found))
+
+    def __call__(self, step: int) -> Any:
+        step, block, since = int(step), placing.own_block(), 0
+        if step < 0:
+            raise BadInput(f"A Feed has no batch {step}. Its batches count from 0.")
+        if block and block.feed is self and block.number == step and block.make:
+            return block.make()
+        if block and (block.feed is self or block.number is None):
+            since = (0, *self.shape_changes)[bisect.bisect_right(self.shape_changes, step)]
+        else:
+            self._note_call(step)
+        is_sequential = any(isinstance(each, Streamed) for each in self.sources_of())
+        return self.batch_of(Draw(self._reader_from(since if is_sequential else 0), step), seed=0)
+
+    def _note_call(self, step: int) -> None:
+        """Has a run notice if a function calls the feed, and its stages up to this batch change."""
+        for source in self.sources_of():
+            source.note_call()
+        block = placing.calling_block()
+        if block and not block.feed:
+            stages = [stage for stage in self.stages if stage.first <= step]
+            facts = [(x.first, x.batch_size, x.length, repr(sorted(x.weights.items()))) for x in stages]
+            orders = [{name: source.order_hash for name, source in stage.sources.items()} for stage in stages]
+            block.note(hash_record([facts, orders]), stages[-1].batch_size or 1, step, None)
+
+    @functools.cached_property
+    def _reader_from(self) -> Callable[[int], Reader]:
+        return functools.cache(lambda since: Reader(self.stages, Cursor(since=since)))
+
+    def batch_of(self, draw: Draw, seed: int) -> Any:
+        """Returns the batch of some records. It reads none that a lazy leaf can stand for."""
+        stage = draw.stage
+        if stage.batch_size is None:
+            (batch,) = draw.load([0])
+            return self._transformed(batch, hash_record([seed, draw.step, 0]))
+        if self._parts == 1 or not (self._collate or self._transform):
+            return self._part(draw, range(stage.batch_size), seed)
+        size = stage.batch_size // self._parts
+        like = self._finished(stage, self._records(stage, size, lambda rows: [self._like(stage) for _ in rows], 0))
+        is_same = all(source.same_everywhere for source in stage.sources.values())
+        return in_parts(
+            lambda at: self._part(draw, range(at * size, (at + 1) * size), seed), self._parts, like, is_same
+        )
+
+    def _part(self, draw: Draw, rows: range, seed: int) -> Any:
+        def load(numbers: Sequence[int]) -> list[Any]:
+            return draw.load([rows[number] for number in numbers])
+
+        own_seed = hash_record([seed, draw.step, rows.start])
+        return self._finished(draw.stage, self._records(draw.stage, len(rows), load, own_seed))
+
+    def _records(self, stage: Stage, count: int, load: Callable[[Sequence[int]], list[Any]], seed: int) -> Records:
+        is_same = all(source.same_everywhere for source in stage.sources.values())
+        return Records(count, load, lambda: self._like(stage), is_same, seed)
+
+    def _finished(self, stage: Stage, records: Records) -> Any:
+        if self._collate:
+            batch = self._collate(list(records.load(range(len(records)))))
+        else:
+            batch = next(iter(stage.sources.values())).assemble(records)
+        return self._transformed(batch, records.seed)
+
+    def _transformed(self, batch: Any, seed: int) -> Any:
+        if not self._transform:
+            return batch
+        loaded = map_nests(lambda leaf: np.asarray(leaf) if isinstance(leaf, Rows) else leaf, batch)
+        result = self._transform(loaded, np.random.Generator(np.random.PCG64(seed)))
+        if not jax.tree.leaves(result):
+            raise BadInput(f"The Feed's `transform` has returned {result!r}. Have it return the batch.")
+        return result
+
+    def _like(self, stage: Stage) -> Any:
+        source = next(iter(stage.sources.values()))
+        if stage.length and isinstance(source, Streamed):
+            return packing.blank_row(stage.length)
+        return detached(source.like if isinstance(source, Indexed) else self._first_record(source))
+
+    @functools.cached_property
+    def _first_record(self) -> Callable[[Any], Any]:
+        return functools.cache(lambda stream: detached(stream.first()))
+
+
+def as_source(given: Any, name: str) -> Source:
+    """Returns the source that reads whatever the user has given under a name."""
+    if isinstance(given, Source):
+        return given
+    if hasattr(given, "__getitem__") and hasattr(given, "__len__") and not isinstance(given, str | Mapping):
+        return Examples(given)
+    if isinstance(given, Iterable) and not isinstance(given, str | Mapping):
+        return Stream(given)
+    raise BadInput(
+        f"The Feed\'s source \"{name}\" is a {type(given).__name__}. Give a TokenFiles, an Examples, a Stream or a "
+        "dataset."
+    )
+
+
+def require_name(name: Any) -> str:
+    """Returns a source's name, or raises BadInput if `--place` could not take it."""
+    if not (isinstance(name, str) and name):
+        raise BadInput(f'A source is named {name!r}. Give it a word, such as "web".')
+    return name
+
+
+def _named(sources: Any) -> dict[str, Source]:
+    if not isinstance(sources, Mapping):
+        sources = {getattr(sources, "name", None) or UNNAMED if isinstance(sources, Source) else UNNAMED: sources}
+    if not sources:
+        raise BadInput(
+            'A Feed needs a source, as in Feed({"web": TokenFiles("web/*.npy")}, batch_size=8, length=1024).'
+        )
+    named = {require_name(name): as_source(given, name) for name, given in sources.items()}
+    for name, source in named.items():
+        if source.start:
+            raise BadInput(f'"{name}" comes from `starting`, which is for functions. In a Feed, use --place {name}=N.')
+    return named
+
+
+def by_step(name: str, given: Any, convert: Callable[[Any], T]) -> dict[int, T]:
+    """Returns an argument that may change during the run, as its value from each of some batches on."""
+    if not (isinstance(given, Mapping) and any(isinstance(first, Integral) for first in given)):
+        return {0: convert(given)}
+    if 0 not in given or not all(isinstance(first, Integral) and int(first) >= 0 for first in given):
+        raise BadInput(f"`{name}` has the keys {list(given)}. Map numbers of batches to values, from 0 on.")
+    return {int(first): convert(given[first]) for first in sorted(given)}
+
+
+def _shares(given: Any, sources: Mapping[str, Source]) -> dict[str, Fraction]:
+    given = dict.fromkeys(sources, 1) if given is None else given
+    if not isinstance(given, Mapping):
+        raise BadInput(f'The Feed\'s weights are {given!r}. Give them by name, such as {{"web": 7, "code": 3}}.')
+    for name, weight in given.items():
+        if name not in sources:
+            raise BadInput(f"The Feed has a weight for {name!r}, and its sources are {list(sources)}.")
+        if not (isinstance(weight, Real) and 0 <= float(weight) < math.inf):
+            raise BadInput(f'The weight of "{name}" is {weight!r}. Give a number that is at least 0.')
+    # Decimals count as they are written, so 0.7 and 0.3 are the same as 7 and 3.
+    shares = {name: Fraction(str(float(given[name]))) for name in sources if given.get(name)}
+    if not shares:
+        raise BadInput("All of the Feed's weights are 0. Give a source a weight above that.")
+    total = sum(shares.values())
+    return {name: share / total for name, share in shares.items()}
+
+
+def _stages_of(sources: dict[str, Source], weights: Any, batch_size: Any, length: Any) -> list[Stage]:
+    shares = by_step("weights", weights, lambda each: _shares(each, sources))
+    sizes: Mapping[int, int | None] = {0: None}
+    if any(isinstance(source, Streamed) and source.gives_batches for source in sources.values()):
+        if len(sources) > 1 or batch_size is not None or length is not None:
+            raise BadInput("A source of the Feed makes whole batches, so it cannot be mixed, resized or packed.")
+    else:
+        own = {source.batch_size for source in sources.values()}
+        if batch_size is None and (len(own) > 1 or None in own):
+            raise BadInput("Say how many rows a batch of the Feed has, with batch_size=.")
+        given = own.pop() if batch_size is None else batch_size
+        sizes = by_step("batch_size", given, functools.partial(positive, "batch_size"))
+    lengths = {} if length is None else by_step("length", length, functools.partial(positive, "length"))
+    cut = {name: source.cut(set(lengths.values())) for name, source in sources.items()} if lengths else {}
+    stages = []
+    for first in sorted({*shares, *sizes, *lengths}):
+        its_length = _at(lengths, first) if lengths else None
+        used = {name: cut[name][its_length] if its_length else sources[name] for name in _at(shares, first)}
+        stages.append(Stage(first, used, _at(shares, first), _at(sizes, first), its_length))
+    return stages
+
+
+def _at(values: Mapping[int, T], step: int) -> T:
+    return values[max(first for first in values if first <= step)]
+
+
+def _require_even_split(stage: Stage, parts: int) -> None:
+    size = stage.batch_size or 1
+    if size % parts:
+        raise BadInput(
+            f"The Feed has {parts} parts and batches of {size} rows. Make each batch size a multiple of that."
+        )
+    for name, source in stage.sources.items():
+        if isinstance(source, Streamed) and size % source.lanes:
+            raise BadInput(
+                f'"{name}" has {source.lanes} lanes, and the batches from {stage.first} on have {size} rows. Make each '
+                "batch size a multiple of the lanes."
+            )

@@ -1,0 +1,238 @@
+"""Reads the records of a feed's batches from a cursor, and keeps track of the places that it has come to."""
+
+import bisect
+import functools
+import math
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from meshcut.data.cursor import Cursor, Form, Place, Standing
+from meshcut.data.lanes import BatchLane, Lane, RecordLane, Track
+from meshcut.data.mixture import Stage
+from meshcut.data.placing import tell_progress
+from meshcut.data.records import detached
+from meshcut.data.sources import Indexed, Source, Streamed
+from meshcut.errors import DataFault
+
+RECENT_PLACES = 64
+"""A lane can go back this many batches without starting from the cursor."""
+
+
+def carried_over(name: str, place: Place, form: Form, source: Source) -> Place:
+    """Returns the place at which a source goes on from one of another form. It raises if there is none."""
+    new = source.form
+    if new == form or not (place.passes or place.taken or place.tokens):
+        return place
+    if new.lanes != form.lanes:
+        raise DataFault(
+            f'"{name}" was read in {form.lanes or "no"} lanes, and now has {new.lanes or "none"}, so its place would '
+            f"mean other records. Keep the lanes as they were, or give --place {name}=start."
+        )
+    if new.shuffle != form.shuffle and not form.lanes and place.taken >= form.size:
+        return Place(place.step, place.passes + 1)
+    if new.shuffle != form.shuffle and place.taken:
+        advice = "Leave it as it was, and add any new files as a second source"
+        if form.length:
+            advice += ". Token files are shuffled in blocks that all their lengths divide, so keep the longest length"
+        raise DataFault(
+            f'"{name}" is shuffled in another order than it was, so the rest of its pass would repeat some examples '
+            f"and skip others. {advice}. Or give --place {name}=start."
+        )
+    if isinstance(source, Indexed):
+        return replace(place, taken=min(source.taken_over(place.taken, form), new.size))
+    return place
+
+
+def advanced(place: Place, count: int, size: int, step: int) -> Place:
+    """Returns the place of an indexed source after some more records."""
+    position = place.passes * size + place.taken + count
+    passes = max(position - 1, 0) // size
+    return Place(step, passes, position - passes * size)
+
+
+class Reader:
+    """Reads any batch from the cursor's on. The next one costs the least, and it opens only the lanes that it must."""
+
+    def __init__(self, stages: Sequence[Stage], cursor: Cursor, on_progress: Callable[[bool], None] | None = None):
+        self.cursor, self._stages = cursor, stages
+        self.on_progress = on_progress or tell_progress
+        self._firsts = [stage.first for stage in stages]
+        self._latest: dict[str, tuple[Place, Form]] = {}
+        self._lanes: dict[tuple[str, int], _Follower] = {}
+        self.slots = functools.lru_cache(4)(lambda step: self.stage_of(step).slots(step))
+
+    def go_on_from(self, cursor: Cursor) -> None:
+        """Takes another cursor, and keeps what it knows of the lanes that have been at their places there."""
+        is_same_chain = (cursor.seed, cursor.since) == (self.cursor.seed, self.cursor.since)
+        self.cursor, self._latest = cursor, {}
+        known = {(name, lane): x for name, each in cursor.sources.items() for lane, x in each.places.items()}
+        lanes = self._lanes.items() if is_same_chain else ()
+        self._lanes = {key: lane for key, lane in lanes if key in known and lane.has_been_at(known[key])}
+
+    def stage_of(self, step: int) -> Stage:
+        """Returns the stage that a batch is in."""
+        return self._stages[max(bisect.bisect_right(self._firsts, step) - 1, 0)]
+
+    def spans(self, name: str, first: int, stop: int) -> Iterator[tuple[Stage, range]]:
+        """Yields the stages in which a source has a weight, each with those of these batches that lie in it."""
+        for stage, end in zip(self._stages, [*self._firsts[1:], math.inf], strict=True):
+            steps = range(max(stage.first, first), int(min(end, stop)))
+            if steps and name in stage.sources:
+                yield stage, steps
+
+    def origin(self, name: str, lane: int, step: int) -> tuple[Place, Form | None]:
+        """Returns the cursor's place, from which this batch is to be reached."""
+        standing = self.cursor.sources.get(name)
+        place = standing.places.get(lane) if standing else None
+        if max(place.step if place else 0, self.cursor.since) > step:
+            raise DataFault(f'batch({step}) lies before the place from which "{name}" is being read.')
+        return (place, standing.form) if place and standing else (Place(self.cursor.since), None)
+
+    def place_at(self, name: str, step: int) -> Place:
+        """Returns where an indexed source stands before a batch that takes rows from it."""
+        place, form = self._latest.get(name, (None, None))
+        if not place or place.step > step:
+            place, form = self.origin(name, 0, step)
+        for stage, steps in self.spans(name, place.step, step + 1):
+            source, before = stage.sources[name], range(steps.start, min(steps.stop, step))
+            place, form = carried_over(name, place, form or source.form, source), source.form
+            place = advanced(place, stage.count(name, before), form.size, before.stop)
+        assert form
+        self._latest[name] = place, form
+        return place
+
+    def lane(self, name: str, lane: int) -> "_Follower":
+        """Returns what reads one lane of a stream."""
+        if (name, lane) not in self._lanes:
+            self._lanes[name, lane] = _Follower(self, name, lane)
+        return self._lanes[name, lane]
+
+    def open_lane(self, name: str, lane: int, step: int) -> None:
+        """Takes a lane to the place before a batch, only to raise if it does not lead there."""
+        _Follower(self, name, lane).go_to(step)
+
+    def count_in_lane(self, name: str, lane: int, step: int) -> int:
+        """Returns how many rows a batch takes from a lane."""
+        stage = self.stage_of(step)
+        width, slots = (stage.batch_size or 1) // stage.sources[name].lanes, self.slots(step).get(name, ())
+        first, stop = np.searchsorted(slots, [lane * width, (lane + 1) * width])
+        return int(stop - first)
+
+    def follows_other_records(self, name: str, stage: Stage) -> bool:
+        """Returns whether a stage gives an earlier stage's name to a source with other records."""
+        earlier = [each.sources[name] for each, _ in self.spans(name, 0, stage.first)]
+        return bool(earlier) and not stage.sources[name].has_order_of(earlier[-1])
+
+
+class _Follower:
+    """Keeps one lane open, and takes it to whichever batch is asked for."""
+
+    def __init__(self, reader: Reader, name: str, lane: int) -> None:
+        self._reader, self._name, self._number = reader, name, lane
+        self._recent: dict[int, tuple[Place, Form]] = {}
+        self._open: tuple[int, Lane] | None = None
+        """The lane, with the batch that it stands before."""
+        self._last: tuple[int, list[Any], Place] | None = None
+        self._lock = threading.Lock()
+
+    def read(self, step: int) -> tuple[list[Any], Place]:
+        """Returns a batch's rows of this lane, and the place after them, which lacks a bookmark that is not new."""
+        with self._lock:
+            if self._last and self._last[0] == step:
+                return self._last[1:]
+            stage, lane = self._reader.stage_of(step), self.go_to(step)
+            before = lane.place(step)
+            rows = self._take(lane, stage, step)
+            place = lane.place(step + 1)
+            self._open, self._recent[step + 1] = (step + 1, lane), (place, lane.track.source.form)
+            if len(self._recent) > RECENT_PLACES:
+                del self._recent[next(iter(self._recent))]
+            if place.bookmark == before.bookmark and step in self._recent:
+                place = replace(place, bookmark=None)
+            self._last = (step, rows, place) if stage.batch_size else None  # The job may change a whole batch.
+            return rows, place
+
+    def has_been_at(self, place: Place) -> bool:
+        """Returns whether the lane has recently stood at a place."""
+        own = self._recent.get(place.step)
+        return own is not None and replace(own[0], bookmark=None) == replace(place, bookmark=None)
+
+    def _take(self, lane: Lane, stage: Stage, step: int) -> list[Any]:
+        return [lane.take(stage.length) for _ in range(self._reader.count_in_lane(self._name, self._number, step))]
+
+    def go_to(self, step: int) -> Lane:
+        """Returns the lane before a batch. Until that has been read, an error leaves no lane open."""
+        nearest = max((each for each in self._recent if each <= step), default=None)
+        place, form = self._reader.origin(self._name, self._number, step) if nearest is None else self._recent[nearest]
+        lane = self._open[1] if self._open and self._open[0] == nearest and not self._open[1].is_disturbed else None
+        self._open = None
+        for stage, steps in self._reader.spans(self._name, place.step, step + 1):
+            source = stage.sources[self._name]
+            assert isinstance(source, Streamed)
+            if lane is None or lane.track.source is not source:
+                place = lane.place(steps.start) if lane else place
+                lane = self._opened(stage, source, carried_over(self._name, place, form or source.form, source))
+            form = source.form
+            for behind in range(steps.start, min(steps.stop, step)):
+                self._take(lane, stage, behind)
+                self._reader.on_progress(True)
+        assert lane
+        return lane
+
+    def _opened(self, stage: Stage, source: Streamed, place: Place) -> Lane:
+        if place.step <= stage.first and self._reader.follows_other_records(self._name, stage):
+            place = unproven(place)
+        track = Track(source, self._name, self._number, self._reader.cursor.seed, self._reader.on_progress)
+        return RecordLane(track, place) if stage.batch_size else BatchLane(track, place)
+
+
+def unproven(place: Place) -> Place:
+    """Returns the place of a lane whose records have changed, so that only their number counts."""
+    return Place(place.step, place.passes, place.taken, place.tokens, digest=None)
+
+
+class Draw:
+    """The records of one batch. Each is read when it is first asked for."""
+
+    def __init__(self, reader: Reader, step: int) -> None:
+        self.step, self.stage, self._reader = step, reader.stage_of(step), reader
+        self._slots = reader.slots(step)
+        self._places: dict[str, dict[int, Place]] = {name: {} for name in self._slots}
+        self._positions: dict[str, int] = {}
+        self._names = np.empty(self.stage.batch_size or 1, object)
+        self._of_lanes: dict[int, Any] = {}
+        for name, slots in self._slots.items():
+            self._names[slots] = name
+            if isinstance(self.stage.sources[name], Indexed):
+                place, size = reader.place_at(name, step), self.stage.sources[name].form.size
+                self._positions[name] = place.passes * size + place.taken
+                self._places[name][0] = advanced(place, len(slots), size, step + 1)
+
+    def load(self, rows: Sequence[int]) -> list[Any]:
+        """Returns the records of some rows."""
+        found: dict[int, Any] = {}
+        for name in dict.fromkeys(self._names[list(rows)]):
+            source, own = self.stage.sources[name], [row for row in rows if self._names[row] == name]
+            if isinstance(source, Indexed):
+                positions = [self._positions[name] + int(x) for x in np.searchsorted(self._slots[name], own)]
+                found |= zip(own, source.records(positions, self._reader.cursor.seed), strict=True)
+            else:
+                found |= {row: self._from_lane(name, row) for row in own}
+        return [found[row] for row in rows]
+
+    def _from_lane(self, name: str, row: int) -> Any:
+        if row not in self._of_lanes:
+            width, slots = len(self._names) // self.stage.sources[name].lanes, self._slots[name]
+            records, self._places[name][row // width] = self._reader.lane(name, row // width).read(self.step)
+            self._of_lanes |= zip(slots[slots // width == row // width].tolist(), records, strict=True)
+        is_shared = self.stage.batch_size and not self.stage.length  # A collator may change what it is given.
+        return detached(self._of_lanes[row]) if is_shared else self._of_lanes[row]
+
+    def reached(self, fingerprint: Callable[[Source], int]) -> dict[str, Standing]:
+        """Returns the places after the batch: those of indexed sources, and of the lanes that have been read."""
+        sources = {name: self.stage.sources[name] for name in self._places}
+        return {name: Standing(fingerprint(x), x.form, dict(self._places[name])) for name, x in sources.items()}

@@ -1,0 +1,97 @@
+"""Has a job make its batches as a run does, from the run's cursor.
+
+reading = Reading(job.batch, cursor)
+with reading.batch(n) as made:
+    batch = job.batch(n)
+    ...                             # load the rows that this machine needs
+reached = made.reached()
+"""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from meshcut.data.cursor import Cursor, Reached, furthest
+from meshcut.data.feed import Feed
+from meshcut.data.placing import Making, making
+from meshcut.data.reader import Draw, Reader
+from meshcut.data.sources import Source
+from meshcut.errors import DataFault
+
+
+@dataclass(frozen=True, eq=False)
+class Through:
+    """One of Meshcut's own wrappers of a `batch` function. It makes batch n from that function's batch n."""
+
+    inner: Callable[[int], Any]
+    wrapper: Callable[[int], Any]
+
+    def __call__(self, step: int) -> Any:
+        return self.wrapper(step)
+
+
+def feed_of(batch: object) -> Feed | None:
+    """Returns the feed that is a job's `batch`, or None if that is a plain function."""
+    if isinstance(batch, Through):
+        return feed_of(batch.inner)
+    return batch if isinstance(batch, Feed) else None
+
+
+class Reading:
+    """Makes a run's batches from a cursor on. It keeps its streams open, apart from those of any other reading."""
+
+    def __init__(self, batch: object, cursor: Cursor, on_progress: Callable[[bool], None] | None = None) -> None:
+        self.cursor, self._feed, self._on_progress = cursor, feed_of(batch), on_progress
+        self._reader: Reader | None = None
+        self._fingerprint = functools.cache(lambda source: source.hash_records())
+        self._checked: set[str] = set()
+
+    def go_on_from(self, cursor: Cursor) -> None:
+        """Takes another cursor of the same run. A lane that has recently been at its place need not be opened again."""
+        if self._reader:
+            self._reader.go_on_from(cursor)
+        self.cursor, self._checked = cursor, set()
+
+    def can_make(self, number: int) -> bool:
+        """Returns whether a batch does not lie before the cursor."""
+        steps = (place.step for standing in self.cursor.sources.values() for place in standing.places.values())
+        return max(steps, default=0) <= number and (self.cursor.since <= number or not self._feed)
+
+    @contextlib.contextmanager
+    def batch(self, number: int) -> Iterator["Made"]:
+        """Runs a block in which the job's `batch(number)` is the run's."""
+        draws: list[Draw] = []
+
+        def make() -> Any:
+            assert self._feed
+            self._reader = self._reader or Reader(self._feed.stages, self.cursor, self._on_progress)
+            for name in self._reader.slots(number).keys() - self._checked:
+                self._require_same_records(self._feed, name)
+            draws.append(Draw(self._reader, number))
+            return self._feed.batch_of(draws[-1], self.cursor.seed)
+
+        block = Making(number, self.cursor, self._feed, make, on_progress=self._on_progress)
+        with making(block):
+            yield Made(block, draws, self._fingerprint)
+
+    def _require_same_records(self, feed: Feed, name: str) -> None:
+        standing = self.cursor.sources.get(name)
+        if standing and standing.fingerprint not in (None, *map(self._fingerprint, feed.sources_of(name))):
+            raise DataFault(f'"{name}" has other records than it had before. Its files must stay the same.')
+        self._checked.add(name)
+
+
+@dataclass(frozen=True)
+class Made:
+    """One batch of a reading."""
+
+    block: Making
+    _draws: list[Draw]
+    _fingerprint: Callable[[Source], int]
+
+    def reached(self) -> Reached:
+        """Returns the places that the rows which have been loaded have come to."""
+        drawn = (Reached(draw.reached(self._fingerprint)) for draw in self._draws)
+        return Reached(Cursor().after(drawn).sources, furthest(self.block.called))

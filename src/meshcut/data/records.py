@@ -1,0 +1,142 @@
+"""Copies and hashes the records of a source, and cuts and joins whole batches by their rows."""
+
+import copy
+import dataclasses
+import os
+import statistics
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+import jax
+import numpy as np
+import xxhash
+
+from meshcut.ir.keys import to_stored
+from meshcut.nests import leaves_in, map_nests
+from meshcut.rows import Rows
+
+_NUMBERS = (int, float, np.number, np.bool_)
+
+
+def is_list_of_numbers(value: Any) -> bool:
+    """Returns whether a value is a list like a tokenizer's, going by its ends."""
+    return type(value) is list and bool(value) and isinstance(value[0], _NUMBERS) and isinstance(value[-1], _NUMBERS)
+
+
+def detached(record: Any) -> Any:
+    """Returns a copy of a record that shares no memory with it, since a dataset may reuse that for its next one."""
+    if type(record) is dict:
+        return {key: detached(value) for key, value in record.items()}
+    if isinstance(record, np.ndarray) or is_list_of_numbers(record):
+        return _copy_of_leaf(record)
+    if isinstance(record, (*_NUMBERS, str, bytes)):
+        return record
+    return map_nests(_copy_of_leaf, record, is_leaf=is_list_of_numbers)
+
+
+def _copy_of_leaf(leaf: Any) -> Any:
+    if isinstance(leaf, np.ndarray):
+        return np.array(leaf)
+    if isinstance(leaf, list | bytearray):
+        return leaf.copy()
+    return leaf.clone() if _is_tensor(leaf) else leaf
+
+
+def _is_tensor(leaf: Any) -> bool:
+    return "torch" in sys.modules and isinstance(leaf, sys.modules["torch"].Tensor)
+
+
+def hash_record(record: Any, seed: int = 0) -> int:
+    """Returns a hash of a record's arrays, numbers and text. Commits hold such hashes, so this must not change.
+
+    Absolute paths are left out, since machines may differ in those.
+    """
+    hasher = xxhash.xxh3_64(seed=seed)
+    _add(hasher, record)
+    return hasher.intdigest()
+
+
+def _add(hasher: xxhash.xxh3_64, value: Any) -> None:
+    if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
+        hasher.update(repr(value.shape).encode())
+        hasher.update(value.tobytes())
+    elif isinstance(value, int | float) or (is_list_of_numbers(value) and type(value[0]) in (int, float)):
+        hasher.update(f"{value!r},".encode())
+    elif isinstance(value, str | bytes):
+        data = value if isinstance(value, bytes) else value.encode(errors="backslashreplace")
+        hasher.update(b"" if isinstance(value, str) and _is_path(value) else b"%d:%b" % (len(data), data))
+    elif isinstance(value, Mapping):
+        for key in sorted(value, key=str):
+            _add(hasher, value[key])
+    elif isinstance(value, list | tuple | np.ndarray):
+        for each in value.flat if isinstance(value, np.ndarray) else value:
+            _add(hasher, each)
+    elif isinstance(value, jax.Array | Rows) or _is_tensor(value):
+        _add(hasher, _as_numpy(value))
+    elif dataclasses.is_dataclass(value):
+        _add(hasher, [getattr(value, field.name, None) for field in dataclasses.fields(value)])
+
+
+def _is_path(text: str) -> bool:
+    return os.path.isabs(text) and "\n" not in text
+
+
+def _as_numpy(leaf: Any) -> Any:
+    """Returns an array's values, in a wider dtype if NumPy lacks its own."""
+    if _is_tensor(leaf):
+        dense = leaf.detach().to_dense().cpu()
+        return (dense.float() if dense.is_floating_point() and dense.element_size() < 4 else dense).numpy()
+    return np.asarray(to_stored(leaf)) if isinstance(leaf, jax.Array | Rows) else leaf
+
+
+def count_rows(batch: Any) -> int:
+    """Returns the first dimension that most arrays of a batch have. One without arrays counts as a single row."""
+    sizes = [leaf.shape[0] for leaf in arrays_in(batch)]
+    return (statistics.mode(sizes) or 1) if sizes else 1
+
+
+def arrays_in(batch: Any) -> list[Any]:
+    """Returns a batch's arrays that have rows. Those in containers that JAX does not open are a last resort."""
+    plain = [leaf for leaf in jax.tree.leaves(batch) if getattr(leaf, "shape", ())]
+    return plain or [leaf for leaf in leaves_in(batch) if getattr(leaf, "shape", ())]
+
+
+def has_rows(leaf: Any, count: int) -> bool:
+    """Returns whether a leaf has a row for each example. A list of numbers or strings has, and may become an array."""
+    if isinstance(leaf, list | tuple):
+        return len(leaf) == count and all(map(np.isscalar, leaf))
+    return tuple(getattr(leaf, "shape", ()))[:1] == (count,)
+
+
+def digests_of_rows(batch: Any, digest: int) -> list[int]:
+    """Returns a running hash after each row of a batch. It does not depend on where batches begin and end."""
+    count = count_rows(batch)
+    columns = [_as_numpy(leaf) for leaf in arrays_in(batch) if has_rows(leaf, count)]
+    if not columns:
+        return [hash_record(batch, digest)]
+    digests = []
+    for row in range(count):
+        digest = hash_record([column[row] for column in columns], digest)
+        digests.append(digest)
+    return digests
+
+
+def joined(first: Any, skipped: int, second: Any) -> Any:
+    """Returns the rows of one batch after the `skipped` ones, followed by as many of the next batch's."""
+    count = count_rows(first)
+
+    def join(one: Any, other: Any) -> Any:
+        if not has_rows(one, count):
+            return one
+        rows = list(one) if isinstance(one, list | tuple) else _writable(one)
+        rows[:-skipped], rows[-skipped:] = one[skipped:], other[:skipped]
+        return rows
+
+    return map_nests(join, first, second, is_leaf=lambda leaf: has_rows(leaf, count))
+
+
+def _writable(leaf: Any) -> Any:
+    if _is_tensor(leaf):
+        return leaf.clone()
+    return np.array(leaf) if isinstance(leaf, jax.Array | Rows) else copy.deepcopy(leaf)

@@ -1,0 +1,213 @@
+"""Decides where each source of a feed goes on at a resume or in a fork. Nothing is guessed.
+
+A source that has its name and its records goes on from its place, and a new one begins at its start. One whose records
+have changed is refused, until `--place` says where it goes on.
+"""
+
+import functools
+from collections.abc import Callable, Iterable, Iterator, Mapping
+
+from msgspec.structs import replace
+
+from meshcut.data.cursor import Cursor, Place, Standing
+from meshcut.data.feed import UNNAMED, Feed
+from meshcut.data.lanes import StreamChanged
+from meshcut.data.reader import Reader, advanced, carried_over, unproven
+from meshcut.data.sources import Source, Streamed
+from meshcut.errors import BadInput
+
+IN_DOUBT = 0
+"""The fingerprint of a source of which the commit does not show whether it has changed."""
+MOST_NOTES = 8
+
+
+def parse_answers(given: Iterable[str] | Mapping[str, str | int]) -> dict[str, str]:
+    """Returns the answers of `--place NAME=keep|start|N`, by name."""
+    texts = [f"{name}={answer}" for name, answer in given.items()] if isinstance(given, Mapping) else given
+    answers: dict[str, str] = {}
+    for text in [texts] if isinstance(texts, str) else texts:
+        name, _, answer = text.rpartition("=")
+        if not name or not (
+            answer in ("keep", "start") or (answer.isascii() and answer.isdigit() and len(answer) < 19)
+        ):
+            raise BadInput(f"--place {text} is not NAME=keep, NAME=start, or NAME=N with the number of an example.")
+        if answers.setdefault(name, answer) != answer:
+            raise BadInput(f'--place has two answers for "{name}". Give one.')
+    return answers
+
+
+class Resumption:
+    """The places with which a feed goes on after a commit.
+
+    `fingerprints` returns those of all the sources that have a name, and `on_progress` is as for a lane.
+    """
+
+    def __init__(
+        self,
+        feed: Feed,
+        step: int,
+        fingerprints: Callable[[str], set[int]] | None = None,
+        on_progress: Callable[[bool], None] | None = None,
+    ) -> None:
+        self._feed, self._step, self._on_progress = feed, step, on_progress
+        self._fingerprints = functools.cache(fingerprints or functools.partial(fingerprints_of, feed))
+        self._names = list(dict.fromkeys(name for stage in feed.stages for name in stage.sources))
+        self.next_sources: dict[str, Source] = {}
+        """The source from which each name's next rows come."""
+        for stage, following in zip(feed.stages, [*feed.stages[1:], None], strict=True):
+            if following is None or following.first > step:
+                self.next_sources |= {name: x for name, x in stage.sources.items() if name not in self.next_sources}
+
+    def pending(self, cursor: Cursor, answers: Mapping[str, str]) -> dict[str, str]:
+        """Returns the answers that have yet to be carried out. A job that is requeued gives the same ones again."""
+        for name in answers.keys() - self._names:
+            known = " and ".join(f'"{each}"' for each in self._names[:MOST_NOTES])
+            raise BadInput(f'--place names "{name}", which is not a source of the job. It has {known}.')
+        done = {name for name, each in cursor.sources.items() if each.answer and each.answer == answers.get(name)}
+        done = {
+            name for name in done if not self._has_changed(name, cursor) and not self._has_other_lanes(name, cursor)
+        }
+        return {name: answer for name, answer in answers.items() if name in self.next_sources and name not in done}
+
+    def as_before(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
+        """Returns the cursor for a job whose earlier batches are to be the run's. It raises if a source has changed."""
+        self._require_unchanged(cursor, self.next_sources, reads_lanes=False)
+        sources = {name: x if name in answers else replace(x, answer="") for name, x in cursor.sources.items()}
+        return self._checked(replace(cursor, sources=sources))
+
+    def after_a_change(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
+        """Returns the cursor for a job that may have other weights, sizes and sources, from the commit on."""
+        sources = {name: _from_step(standing, self._step) for name, standing in self._renamed(cursor).items()}
+        cursor = replace(cursor, since=self._step, sources=sources, called=(), replaced=(), offsets=())
+        pending = self.pending(cursor, answers)
+        self._require_unchanged(cursor, [name for name in self.next_sources if name not in answers], reads_lanes=True)
+        sources = {name: x if name in answers else replace(x, answer="") for name, x in sources.items()}
+        for name, answer in pending.items():
+            known = sources.get(name)
+            if known and known.fingerprint and answer == "start" and name in self._feed.unnamed:
+                sources[_set_aside(name, known)] = known
+            sources[name] = self._answered(name, known, answer)
+        return self._checked(replace(cursor, sources=sources))
+
+    def describe(self, cursor: Cursor) -> list[str]:
+        """Says where each source goes on."""
+        notes = []
+        for name in self.next_sources:
+            subject = "The data" if self._names == [UNNAMED] else f'"{name}"'
+            count = examples_before(cursor.sources[name]) if name in cursor.sources else 0
+            notes.append(f"{subject} {f'goes on with example {count:,}' if count else 'begins at its start'}.")
+        if len(notes) > MOST_NOTES:
+            notes[MOST_NOTES - 1 :] = [f"{len(notes) - MOST_NOTES + 1} more sources go on in the same way."]
+        return notes
+
+    def _has_changed(self, name: str, cursor: Cursor) -> bool:
+        standing = cursor.sources.get(name)
+        if standing is None or standing.fingerprint is None or name not in self._names:
+            return False
+        return standing.fingerprint == IN_DOUBT or standing.fingerprint not in self._fingerprints(name)
+
+    def _has_other_lanes(self, name: str, cursor: Cursor) -> bool:
+        """Returns whether a lane does not lead to its place. That takes little reading if the stream has a state."""
+        source, standing = self.next_sources.get(name), cursor.sources.get(name)
+        if not (standing and isinstance(source, Streamed)) or standing.form != source.form:
+            return False
+        reader = Reader(self._feed.stages, cursor, self._on_progress)
+        first = next(steps.start for _, steps in reader.spans(name, self._step, 2**63))
+        try:
+            for lane in (lane for lane, place in standing.places.items() if place.digest):
+                reader.open_lane(name, lane, first)
+        except StreamChanged:
+            return True
+        return False
+
+    def _require_unchanged(self, cursor: Cursor, names: Iterable[str], reads_lanes: bool) -> None:
+        changed = [
+            x for x in names if self._has_changed(x, cursor) or (reads_lanes and self._has_other_lanes(x, cursor))
+        ]
+        if changed:
+            raise BadInput("\n".join(_explain_change(name, cursor.sources[name]) for name in changed[:MOST_NOTES]))
+
+    def _renamed(self, cursor: Cursor) -> dict[str, Standing]:
+        """Gives a source the place that its records had under another name, unless the job still uses that name."""
+        sources, unnamed = cursor.sources, self._feed.unnamed
+        settled = {name for name in self._names if name in sources and not self._has_changed(name, cursor)}
+        free = [name for name in sources if name not in settled and (name not in self._names or name in unnamed)]
+        moves: dict[str, str] = {}
+        for name in self._names:
+            if free and name not in settled and (name in unnamed or name not in sources):
+                own = self._fingerprints(name)
+                moves |= {name: old for old in free if sources[old].fingerprint in own and old not in moves.values()}
+        left = {name: standing for name, standing in sources.items() if name not in moves.values()}
+        kept = {_set_aside(name, x) if name in moves else name: x for name, x in left.items()}
+        return kept | {name: sources[old] for name, old in moves.items()}
+
+    def _answered(self, name: str, known: Standing | None, answer: str) -> Standing:
+        source = self.next_sources[name]
+        form, step = source.form, self._step
+        if answer != "keep":
+            places = dict(_places_at(0 if answer == "start" else int(answer), source, step))
+        elif known and known.fingerprint == IN_DOUBT and not known.places:
+            raise BadInput(f'The commit has no place for "{name}" to keep. Give --place {name}=start or {name}=N.')
+        else:
+            places = {lane: _kept(name, x, known, source) for lane, x in known.places.items()} if known else {}
+        return Standing(None, form, places, answer)
+
+    def _checked(self, cursor: Cursor) -> Cursor:
+        """Returns the cursor, once it is clear that each source can go on through all the stages that are left."""
+        reader = Reader(self._feed.stages, cursor)
+        for name in self.next_sources:
+            for stage, steps in reader.spans(name, self._step, 2**63):
+                if not isinstance(stage.sources[name], Streamed):
+                    reader.place_at(name, steps.start)
+                elif standing := cursor.sources.get(name):
+                    for place in standing.places.values():
+                        carried_over(name, place, standing.form, stage.sources[name])
+        return cursor
+
+
+def fingerprints_of(feed: Feed, name: str) -> set[int]:
+    """Returns the fingerprints of the sources that have a name in a feed."""
+    return {source.hash_records() for source in feed.sources_of(name)}
+
+
+def examples_before(standing: Standing) -> int:
+    """Returns how many records a source has given. Of one that cannot be counted, only those of the present pass."""
+    places, size = standing.places.values(), standing.form.size
+    lanes = max(standing.form.lanes, 1)
+    return sum(place.passes * size // lanes + place.taken for place in places)
+
+
+def _explain_change(name: str, standing: Standing) -> str:
+    subject = "The data" if name == UNNAMED else f'The source "{name}"'
+    what = "may not be what the run has read" if standing.fingerprint == IN_DOUBT else "has other records than it had"
+    keep = f"{name}=keep to go on with example {examples_before(standing):,}, " if standing.places else ""
+    return (
+        f"{subject} {what}, so its place is not known. Put it back as it was, or say where it goes on: --place "
+        f"{keep}{name}=start to begin at its start, or {name}=N for example N."
+    )
+
+
+def _set_aside(name: str, standing: Standing) -> str:
+    """Returns a name under which the place of unnamed data is kept, since the run may come back to that data."""
+    return f"{name}~{standing.fingerprint or 0:x}"
+
+
+def _from_step(standing: Standing, step: int) -> Standing:
+    """A place that lags behind was passed over by no training, and the batches that would catch up are not known."""
+    return replace(standing, places={lane: replace(place, step=step) for lane, place in standing.places.items()})
+
+
+def _kept(name: str, place: Place, known: Standing, source: Source) -> Place:
+    place = carried_over(name, place, known.form, source)
+    return unproven(place) if isinstance(source, Streamed) else place
+
+
+def _places_at(example: int, source: Source, step: int) -> Iterator[tuple[int, Place]]:
+    """Yields the places after some examples, which lanes share equally."""
+    size = source.form.size
+    if not isinstance(source, Streamed):
+        yield 0, advanced(Place(step), example, size, step)
+        return
+    passes, taken = divmod(example, size) if size else (0, example)
+    for lane in range(source.lanes if example else 0):
+        yield lane, Place(step, passes, len(range(lane, taken, source.lanes)), digest=None)

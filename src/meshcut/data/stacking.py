@@ -1,0 +1,118 @@
+"""Makes a batch of lazy leaves from records, so that each machine reads only the records of its own rows."""
+
+import functools
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import jax
+import numpy as np
+
+from meshcut.data.records import is_list_of_numbers
+from meshcut.errors import DataFault
+from meshcut.rows import Rows
+
+
+@dataclass(frozen=True, eq=False)
+class Records:
+    """The records of one batch, of which none has been read yet."""
+
+    count: int
+    load: Callable[[Sequence[int]], Sequence[Any]]
+    """Reads the records of these rows."""
+    sample: Callable[[], Any]
+    """Returns a record of the same form, without reading any of the batch's."""
+    same_everywhere: bool = False
+    seed: int = 0
+    """For a collator that draws random numbers. Each batch has its own."""
+
+    def __len__(self) -> int:
+        return self.count
+
+    @property
+    def like(self) -> Any:
+        """A record of the same form."""
+        return self.sample()
+
+
+class Column(Rows):
+    """A lazy leaf whose rows are read in bulk."""
+
+    def __init__(self, shape: Sequence[int], dtype: Any, rows: Callable[[range], Sequence[Any]], same: bool) -> None:
+        super().__init__(shape, dtype, lambda row: rows(range(row, row + 1))[0], same)
+        self._rows = rows
+
+    def _load(self, numbers: range) -> np.ndarray:
+        return self._stack(numbers, self._rows(numbers))
+
+
+def stacked(records: Records, opens_lists: bool = False) -> Any:
+    """Returns a batch with the tree of a record, whose leaves have one more dimension.
+
+    A list of numbers, which is how tokenizers return ids, is one array unless `opens_lists` makes it a part of the
+    tree.
+    """
+    plain = (lambda record: record) if opens_lists else _with_arrays
+    tree: Any
+    paths, tree = jax.tree.flatten_with_path(plain(records.like))
+    leaves: dict[int, list[Any]] = {}
+
+    def column(index: int, numbers: range) -> list[Any]:
+        missing = [row for row in numbers if row not in leaves]
+        for row, record in zip(missing, records.load(missing) if missing else (), strict=True):
+            try:
+                leaves[row] = tree.flatten_up_to(plain(record))
+            except ValueError as error:
+                raise DataFault(f"Row {row} has other fields than the first example. {error}") from None
+        return [leaves[row][index] for row in numbers]
+
+    def lazy(index: int, path: Any, leaf: Any) -> Column:
+        like = np.asarray(leaf)
+        if like.dtype.kind in "OSU" and not opens_lists:
+            raise DataFault(
+                f'The field "{jax.tree_util.keystr(path, simple=True, separator="/")}" of an example is a '
+                f"{type(leaf).__name__}, which cannot be a row of an array. Leave it out, or give the Feed a `collate`."
+            )
+        rows = functools.partial(column, index)
+        return Column((len(records), *like.shape), like.dtype, rows, records.same_everywhere)
+
+    return tree.unflatten([lazy(index, path, leaf) for index, (path, leaf) in enumerate(paths)])
+
+
+def _with_arrays(record: Any) -> Any:
+    if isinstance(record, Mapping):
+        return {key: _with_arrays(value) for key, value in record.items()}
+    if type(record) is tuple:
+        return tuple(map(_with_arrays, record))
+    return np.asarray(record) if _is_table(record) else record
+
+
+def _is_table(value: Any) -> bool:
+    """Returns whether a value is a list of numbers, or a list of such tables that have one length."""
+    if is_list_of_numbers(value):
+        return True
+    is_nested = type(value) is list and bool(value) and all(map(_is_table, value))
+    return is_nested and len({len(each) for each in value}) == 1
+
+
+def in_parts(part: Callable[[int], Any], count: int, like: Any, same_everywhere: bool) -> Any:
+    """Returns a batch of lazy leaves that are joined from `count` smaller batches. `like` is one of those."""
+    tree: Any
+    likes, tree = jax.tree.flatten(like)
+    leaves_of = functools.cache(lambda number: [np.array(leaf) for leaf in tree.flatten_up_to(part(number))])
+
+    def lazy(index: int, leaf: Any) -> Column:
+        array = np.asarray(leaf)
+        if not array.ndim:
+            raise DataFault("With `parts`, every leaf of a batch needs a first dimension, along which they are joined.")
+        size = len(array)
+
+        def row_of(row: int) -> Any:
+            rows = leaves_of(row // size)[index]
+            if len(rows) != size:
+                raise DataFault(f"One part of a batch has a leaf of {len(rows)} rows, and the first has {size}.")
+            return rows[row % size]
+
+        return Column((size * count, *array.shape[1:]), array.dtype, lambda x: [*map(row_of, x)], same_everywhere)
+
+    return tree.unflatten([lazy(index, leaf) for index, leaf in enumerate(likes)])

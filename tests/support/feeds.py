@@ -1,0 +1,108 @@
+"""Stands in for a run's machines and its leader, so that a feed's histories can be tried without processes."""
+
+import itertools
+
+import jax
+import msgspec
+import numpy as np
+
+from meshcut.data.cursor import Cursor, Cursors, find_misread
+from meshcut.data.reading import Reading
+from meshcut.data.resuming import Resumption
+from meshcut.data.schedules import as_feed
+
+
+class Counted:
+    """An iterable with a state, as Hugging Face's have, that counts what all its copies have yielded."""
+
+    yielded = 0
+
+    def __init__(self, records):
+        self.records, self.first, self.next = records, 0, 0
+
+    def __deepcopy__(self, memo):
+        return type(self)(self.records)
+
+    def __iter__(self):
+        self.next = self.first
+        while self.next < len(self.records):
+            self.next += 1
+            Counted.yielded += 1
+            yield self.records[self.next - 1]
+
+    def state_dict(self):
+        return {"next": self.next}
+
+    def load_state_dict(self, state):
+        self.first = self.next = state["next"]
+
+
+class Forgetful(Counted):
+    """Its state loses some records, as that of a shuffle buffer does."""
+
+    def load_state_dict(self, state):
+        self.first = self.next = state["next"] + 3
+
+
+class Run:
+    """The commits of a run, and the batches that its steps have had."""
+
+    def __init__(self, seed=0):
+        self.cursors, self.batches = Cursors.beginning(0, Cursor(seed)), []
+
+    def fork(self):
+        other = Run()
+        other.cursors, other.batches = self.cursors, list(self.batches)
+        return other
+
+    def train(self, build, steps, machines=1, may_change=False, place=None, faults=()):
+        """Runs a command. After each step in `faults`, it goes back to the last commit, with one new loader."""
+        step, cursor = self.cursors.step, self.cursors.now
+        resumption = Resumption(as_feed(build()), step)
+        if may_change or resumption.pending(cursor, place or {}):
+            self.cursors = Cursors.beginning(step, resumption.after_a_change(cursor, place or {}))
+        else:
+            self.cursors = msgspec.structs.replace(self.cursors, now=resumption.as_before(cursor, place or {}))
+        loaders = [_Loader(build, self.cursors.now) for _ in range(machines)]
+        cursors, made, faults = self.cursors, {}, set(faults)
+        while cursors.step < steps:
+            parts, reports = zip(
+                *(each.make(cursors.step, at, machines) for at, each in enumerate(loaders)), strict=True
+            )
+            assert find_misread(dict(enumerate(reports))) is None
+            batch = jax.tree.map(lambda *rows: np.concatenate(rows), *parts)
+            assert_equal(made.setdefault(cursors.step, batch), batch)
+            cursors = cursors.after(cursors.step + 1, reports)
+            if cursors.step in faults:
+                faults.remove(cursors.step)
+                cursors = self.cursors
+                loaders = [*loaders[1:], _Loader(build, cursors.now)]
+                for each in loaders:
+                    each.reading.go_on_from(cursors.now)
+            elif cursors.step % 5 == 0 or cursors.step == steps:
+                self.cursors = msgspec.json.decode(msgspec.json.encode(cursors.to_store()), type=Cursors)
+        self.batches += [made[number] for number in sorted(made)]
+        return self
+
+    def rows(self, leaf=None):
+        return list(itertools.chain.from_iterable((each[leaf] if leaf else each).tolist() for each in self.batches))
+
+
+class _Loader:
+    def __init__(self, build, cursor):
+        self.feed = as_feed(build())
+        self.reading = Reading(self.feed, cursor)
+
+    def make(self, step, machine, machines):
+        def own(leaf):
+            return np.array(leaf[leaf.shape[0] * machine // machines : leaf.shape[0] * (machine + 1) // machines])
+
+        with self.reading.batch(step) as made:
+            rows = jax.tree.map(own, self.feed(step))
+        return rows, made.reached()
+
+
+def assert_equal(one, other):
+    assert jax.tree.structure(one) == jax.tree.structure(other)
+    for first, second in zip(jax.tree.leaves(one), jax.tree.leaves(other), strict=True):
+        np.testing.assert_array_equal(first, second, strict=True)
