@@ -1,6 +1,7 @@
 """Defines `Feed`, which users import from meshcut.data."""
 
 import bisect
+import dataclasses
 import functools
 import itertools
 import math
@@ -61,7 +62,14 @@ class Feed:
             if function is not None and not callable(function):
                 raise BadInput(f"The Feed's `{name}` is a {type(function).__name__}. Make it a function.")
         self._collate, self._transform, self._parts = collate, transform, positive("parts", parts)
-        self._stages = _stages_of(_named(sources), weights, batch_size, length)
+        named = _named(sources)
+        collators = [source.collator for source in named.values()]
+        if not collate and any(collators) and (length is not None or any(x != collators[0] for x in collators)):
+            raise BadInput(
+                "A source of the Feed has a collator of its own, so it cannot be packed, or mixed with one that has "
+                "another. Give the Feed the datasets, and one `collate` for all of them."
+            )
+        self._stages = _stages_of(named, weights, batch_size, length)
         for stage in self._stages:
             _require_even_split(stage, self._parts)
         changes = itertools.pairwise(self._stages)
@@ -118,25 +126,29 @@ class Feed:
         if stage.batch_size is None:
             (batch,) = draw.load([0])
             return self._transformed(batch, hash_record([seed, draw.step, 0]))
-        if self._parts == 1 or not (self._collate or self._transform):
+        if self._parts == 1:
             return self._part(draw, range(stage.batch_size), seed)
-        size = stage.batch_size // self._parts
-        like = self._finished(stage, self._records(stage, size, lambda rows: [self._like(stage) for _ in rows], 0))
-        is_same = all(source.same_everywhere for source in stage.sources.values())
-        return in_parts(
-            lambda at: self._part(draw, range(at * size, (at + 1) * size), seed), self._parts, like, is_same
-        )
+        size, is_same = stage.batch_size // self._parts, _is_same_everywhere(stage)
+        samples = Records(size, lambda rows: [self._like(stage) for _ in rows], lambda: self._like(stage))
+        like = self._finished(stage, dataclasses.replace(samples, may_be_lazy=False))
+
+        def part(number: int) -> Any:
+            return self._part(draw, range(number * size, (number + 1) * size), seed)
+
+        return in_parts(part, self._parts, like, is_same)
 
     def _part(self, draw: Draw, rows: range, seed: int) -> Any:
-        def load(numbers: Sequence[int]) -> list[Any]:
-            return draw.load([rows[number] for number in numbers])
-
-        own_seed = hash_record([seed, draw.step, rows.start])
-        return self._finished(draw.stage, self._records(draw.stage, len(rows), load, own_seed))
-
-    def _records(self, stage: Stage, count: int, load: Callable[[Sequence[int]], list[Any]], seed: int) -> Records:
-        is_same = all(source.same_everywhere for source in stage.sources.values())
-        return Records(count, load, lambda: self._like(stage), is_same, seed)
+        records = Records(
+            len(rows),
+            load=lambda numbers: draw.load([rows[number] for number in numbers]),
+            sample=lambda: self._like(draw.stage),
+            same_everywhere=_is_same_everywhere(draw.stage),
+            seed=hash_record([seed, draw.step, rows.start]),
+            run_seed=seed,
+            positions=draw.positions and draw.positions[rows.start : rows.stop],
+            may_be_lazy=not self._transform and self._parts == 1,
+        )
+        return self._finished(draw.stage, records)
 
     def _finished(self, stage: Stage, records: Records) -> Any:
         if self._collate:
@@ -165,6 +177,10 @@ class Feed:
         return functools.cache(lambda stream: detached(stream.first()))
 
 
+def _is_same_everywhere(stage: Stage) -> bool:
+    return all(source.same_everywhere for source in stage.sources.values())
+
+
 def as_source(given: Any, name: str) -> Source:
     """Returns the source that reads whatever the user has given under a name."""
     if isinstance(given, Source):
@@ -174,7 +190,7 @@ def as_source(given: Any, name: str) -> Source:
     if isinstance(given, Iterable) and not isinstance(given, str | Mapping):
         return Stream(given)
     raise BadInput(
-        f"The Feed\'s source \"{name}\" is a {type(given).__name__}. Give a TokenFiles, an Examples, a Stream or a "
+        f'The Feed\'s source "{name}" is a {type(given).__name__}. Give a TokenFiles, an Examples, a Stream or a '
         "dataset."
     )
 

@@ -212,6 +212,14 @@ class Draw:
                 self._positions[name] = place.passes * size + place.taken
                 self._places[name][0] = advanced(place, len(slots), size, step + 1)
 
+    @property
+    def positions(self) -> range | None:
+        """The positions of its records, if its stage has only one source and that is indexed."""
+        if len(self.stage.sources) > 1 or not self._positions:
+            return None
+        (first,) = self._positions.values()
+        return range(first, first + len(self._names))
+
     def load(self, rows: Sequence[int]) -> list[Any]:
         """Returns the records of some rows."""
         found: dict[int, Any] = {}

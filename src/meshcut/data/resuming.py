@@ -136,7 +136,8 @@ class Resumption:
         for name in self._names:
             if free and name not in settled and (name in unnamed or name not in sources):
                 own = self._fingerprints(name)
-                moves |= {name: old for old in free if sources[old].fingerprint in own and old not in moves.values()}
+                for old in (old for old in free if sources[old].fingerprint in own and old not in moves.values()):
+                    moves[name] = old
         left = {name: standing for name, standing in sources.items() if name not in moves.values()}
         kept = {_set_aside(name, x) if name in moves else name: x for name, x in left.items()}
         return kept | {name: sources[old] for name, old in moves.items()}

@@ -29,6 +29,8 @@ class Source(abc.ABC):
     same_everywhere = False
     """Whether no second machine needs to load its rows."""
     lanes = 1
+    collator: Callable[[list[Any]], Any] | None = None
+    """The function of the user's with which `assemble` makes a batch, if there is one."""
     is_for_evaluation = False
     """Whether a PyTorch job evaluates on it. A resume may change such a source."""
     start: Offset | None = None
@@ -146,8 +148,8 @@ class Indexed(Source):
         def load(rows: Sequence[int]) -> Sequence[Any]:
             return self.records([positions[row] for row in rows], 0)
 
-        seed = hash_record([0, int(step), 0])
-        return self.assemble(Records(len(positions), load, lambda: self.like, self.same_everywhere, seed))
+        seed, in_a_row = hash_record([0, int(step), 0]), positions if isinstance(positions, range) else None
+        return self.assemble(Records(len(positions), load, lambda: self.like, self.same_everywhere, seed, 0, in_a_row))
 
 
 class Opened(NamedTuple):
