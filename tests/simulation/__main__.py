@@ -43,6 +43,7 @@ from tests.simulation.schedules import (
     play_spares_seed,
     play_stall_seed,
 )
+from tests.simulation.stops import draw_stops, play_stop_seed
 
 BATCH = 50
 KINDS = {
@@ -56,6 +57,7 @@ KINDS = {
     "driven": (draw_driven, play_driven_seed),
     "drains": (draw_drains, play_drain_seed),
     "spares": (draw_spares, play_spares_seed),
+    "stops": (draw_stops, play_stop_seed),
     "resizing": (draw_resizing, play_resizing_seed),
 }
 """For each kind of schedule, the function that draws one and the function that plays it."""
@@ -144,6 +146,7 @@ if __name__ == "__main__":
     additions |= {"audited": "a repeat of every step, and a machine that computes wrongly"}
     additions |= {"resizing": "a machine that is lost for long, in a run that may shrink and change its shapes"}
     additions |= {"spares": "spares, and an outage of all the machines that have the copies"}
+    additions |= {"stops": "a signal that ends the run or hands it over"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")
     arguments = parser.parse_args()

@@ -111,6 +111,8 @@ class CoordinatorProcess(Process):
             result = s.Fenced()
         except (checkpoint.LogUnavailable, OSError) as error:
             result = s.LogFailed(str(error))
+        if isinstance(result, s.GenerationBegun) and request.takeover:
+            self.world.last_leader = self.machine
         if isinstance(result, s.GenerationBegun | s.Committed):
             self.world.operator.later(0, self.world.oracle.log_answered, result)
         if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.RoomMade):

@@ -61,6 +61,11 @@ class Oracle:
         self._kept: list[Save] = []
         self._writer: tuple[int, str] = (0, "")
 
+    @property
+    def generation(self) -> int:
+        """The latest that the log has begun."""
+        return self._writer[0]
+
     # No mixing of steps.
 
     def stepped(self, generation: int, rank: int, step: int, state: int) -> None:

@@ -2,11 +2,13 @@
 
 import pytest
 
+from meshcut.runtime.protocol.coordinator.stopping import ABSENCE_S
 from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.set_batches import MeshSets
 from tests.simulation.children import LoaderProcess
 from tests.simulation.kernel import sleep
+from tests.simulation.stops import play_stop_seed
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
 from tests.simulation.test_scripted_faults import Scripted
 
@@ -26,7 +28,7 @@ def test_a_stop_commits_the_steps_that_were_reported_before_a_crash(end, after_s
         ENDS[end](world)
         run_until(world, lambda: world.outcome(0))
         assert world.commits[-1:] == [last_step(world)]
-        assert not (world.outcome(0).error or world.outcome(0).note)
+        assert not (world.outcome(0).error or world.outcome(0).unsaved)
         assert "run again" in str(world.events("waiting"))
 
 
@@ -45,8 +47,7 @@ def test_so_does_a_stop_that_reaches_an_agent_before_the_leader(skew_s, after_s,
         assert world.commits[-1:] == [last_step(world)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drain waits only 2 s for the leader's signal.")
-@pytest.mark.parametrize("copies", [None, 2])
+@pytest.mark.parametrize("copies", [None, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError))])
 def test_a_stop_that_reaches_the_leader_much_later_commits_the_reported_steps(copies):
     with Scripted(step_s=1.0, commit_every=500, copies=copies) as world:
         reach(world, 60)
@@ -59,14 +60,16 @@ def test_a_stop_that_reaches_the_leader_much_later_commits_the_reported_steps(co
         assert world.outcome(0).committed_step == last_step(world)
 
 
-def test_a_stop_with_no_machines_for_that_ends_at_once_and_says_what_is_not_committed():
+def test_a_stop_with_no_machines_for_that_waits_a_few_seconds_and_says_what_is_not_committed():
     with Scripted(step_s=0.1, commit_every=50) as world:
         reach(world, 60)
         world.machines["host1"].power_off()
         world.run(10)
         ENDS["stop"](world)
+        world.run(ABSENCE_S - 0.5)
+        assert not world.outcome(0)
         world.run(1)
-        assert not world.outcome(0).error and "after step 50, up to step 60" in world.outcome(0).note
+        assert (world.outcome(0).error, world.outcome(0).committed_step, world.outcome(0).unsaved) == (None, 50, 60)
 
 
 @pytest.mark.parametrize("end", ["stop", "hand-over"])
@@ -106,7 +109,6 @@ def test_a_stop_commits_what_an_earlier_coordinator_has_reported(after_s):
         assert world.outcome(1).committed_step >= 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the dead leader's machine knew of it.")
 def test_a_stop_commits_a_step_that_its_command_has_not_heard_of():
     with Scripted(step_s=1.0, commit_every=500, num_coordinators=2) as world:
         reach(world, 60)
@@ -117,7 +119,6 @@ def test_a_stop_commits_a_step_that_its_command_has_not_heard_of():
         assert world.outcome(1).committed_step >= 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A coordinator that does not lead yet just leaves.")
 def test_a_stop_just_after_a_coordinators_death_commits_its_steps():
     with Scripted(step_s=1.0, commit_every=500, num_coordinators=2) as world:
         reach(world, 60)
@@ -128,7 +129,6 @@ def test_a_stop_just_after_a_coordinators_death_commits_its_steps():
         assert max(world.commits, default=0) >= 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stop does not wait for machines.")
 def test_a_stop_commits_undone_steps_although_a_machine_is_away():
     with Scripted(step_s=0.1, commit_every=50) as world:
         reach(world, 60)
@@ -239,7 +239,7 @@ def test_a_hand_over_with_no_machines_for_a_replay_says_what_is_not_committed():
         world.run(10)
         ENDS["hand-over"](world)
         run_until(world, lambda: world.outcome(0))
-        assert "after step 50, up to step 60" in (world.outcome(0).note or "")
+        assert (world.commits, world.outcome(0).unsaved) == ([50], 60)
 
 
 @pytest.mark.parametrize("has_successor", [False, True])
@@ -296,3 +296,53 @@ def test_a_leader_that_is_stopping_does_not_give_way_for_a_log_that_hangs(monkey
         ENDS["stop"](world)
         run_until(world, lambda: world.outcome(0))
         assert "Could not commit" in (world.outcome(0).error or "") and not world.events("stepped_down")
+
+
+@pytest.mark.parametrize("after_s", [0.6, 3])
+def test_a_standby_finishes_the_stop_of_a_leader_whose_machine_is_lost(after_s):
+    with Scripted(step_s=4.0, commit_every=500, num_coordinators=2) as world:
+        reach(world, 5)
+        ENDS["stop"](world)
+        world.run(after_s)
+        world.machines["coordinator0"].power_off()
+        run_until(world, lambda: world.outcome(1))
+        assert world.outcome(1).committed_step == last_step(world) <= 7 and not world.outcome(1).unsaved
+
+
+def test_a_stop_is_not_inherited_by_the_next_command():
+    with Scripted(step_s=4.0, commit_every=500) as world:
+        reach(world, 5)
+        ENDS["stop"](world)
+        world.run(1)
+        world.machines["coordinator0"].power_off()
+        world.run(10)
+        world.machines["coordinator0"].power_on()
+        reach(world, 10)
+        assert not world.outcomes
+
+
+@pytest.mark.parametrize("hands_over", [False, True])
+def test_a_standby_leaves_within_a_second_if_the_leader_is_alive(hands_over):
+    with Scripted(step_s=0.1, commit_every=500, num_coordinators=2) as world:
+        reach(world, 60)
+        world.coordinator_hosts[1].coordinator.feed(Stop(hands_over, reported=60))
+        world.run(1)
+        assert world.outcome(1) == Outcome()
+        reach(world, 100)
+        assert not world.events("abort")
+
+
+def test_a_hand_over_commits_what_an_earlier_leader_has_reported():
+    with Scripted(step_s=1.0, commit_every=500, num_coordinators=2) as world:
+        reach(world, 60)
+        world.machines["coordinator0"].power_off()
+        world.run(20)
+        world.coordinator_hosts[1].coordinator.feed(Stop(hands_over=True))
+        run_until(world, lambda: world.outcome(1))
+        assert world.commits[-1] >= 60 and world.outcome(1) == Outcome()
+
+
+@pytest.mark.parametrize("share", range(4))
+def test_no_schedule_breaks_an_invariant_of_stopping(share):
+    for seed in range(share * 100, (share + 1) * 100):
+        play_stop_seed(seed)

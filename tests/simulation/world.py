@@ -93,6 +93,8 @@ class Machine:
         """The identifier that its agent reports for the run directory."""
         self.agent: AgentProcess | None = None
         self.coordinator: CoordinatorProcess | None = None
+        self.generation_at_start: int | None = None
+        """The log's generation when its `meshcut train` started, while one runs. That restarts a dead coordinator."""
         self.outages = 0
         self.pauses = 0
         self.disk_stalls = 0
@@ -147,6 +149,8 @@ class Machine:
         if self.coordinator_index == 0 and world.setup.has_caller and not (world.caller and world.caller.alive):
             world.caller = CallerProcess(self)
         if self.coordinator_index is not None and not (self.coordinator and self.coordinator.alive):
+            if self.generation_at_start is None:
+                self.generation_at_start = world.oracle.generation
             self.coordinator = self.world.coordinator_type(self, self.coordinator_index)
         if self.slots and not (self.agent and self.agent.alive):
             self.agent = AgentProcess(self)
@@ -155,7 +159,7 @@ class Machine:
         self.world.operator.later(delay_s or self.world.setup.restart_s, self.start)
 
     def power_off(self) -> None:
-        self.outages += 1
+        self.outages, self.generation_at_start = self.outages + 1, None
         if self.world.caller and self.coordinator_index == 0:
             self.world.caller.kill()
         for process in self.processes:
@@ -190,6 +194,7 @@ class World:
         self.schema = arithmetic.schema(setup.ranks, setup.periods)
         self.oracle = self.oracle_type(self)
         self.caller: CallerProcess | None = None
+        self.last_leader: Machine | None = None
         self.history: list[dict] = []
         self._commit_keys: set[int] = set()
         self.outcomes: list[m.Outcome] = []
@@ -259,6 +264,7 @@ class World:
             links=setup.links,
             machine=self.coordinator_hosts[index].name,
             log_length_at_start=self.log_length,
+            generation_at_start=self.coordinator_hosts[index].generation_at_start or 0,
         )
 
     def program_of(self, index: int) -> tuple[str, int]:
@@ -329,6 +335,7 @@ class World:
 
     def concluded(self, coordinator: CoordinatorProcess, outcome: m.Outcome) -> None:
         self.outcomes.append(outcome)
+        coordinator.machine.generation_at_start = None
         if self.caller:
             self.caller.kill()
         self.record("concluded", {"host": coordinator.machine.name, "outcome": outcome})

@@ -180,7 +180,7 @@ class Mandate(msgspec.Struct):
         if not self.progress_path or event["event"] not in ("step", "commit"):
             return
         if event["event"] == "step":
-            self.progress = replace(self.progress, step=event["step"], time=event["time"])
+            self.progress = replace(self.progress, step=max(self.progress.step, event["step"]))
         else:
             self.progress = replace(self.progress, committed_step=event["step"])
         with open(self.progress_path, "r+b", buffering=0) as file:

@@ -136,10 +136,9 @@ class Submission:
 
 
 class Progress(msgspec.Struct, frozen=True):
-    """The last step that a `meshcut train` has reported, with its time, and the last commit."""
+    """The furthest step that a `meshcut train` has reported, and the last commit."""
 
     step: int = 0
-    time: float = 0.0
     committed_step: int = 0
 
 

@@ -27,11 +27,18 @@ class Connection:
         self.report: Report | None = None
         """How the last call ended, or None while one is under way."""
         self.last_words = ""
+        self.has_run = False
+        """Whether any call has got as far as starting the command."""
         self._on_end, self._is_quiet = on_end, is_quiet
         self._call: Call | None = None
         self._has_logged_in = False
         self._is_over = threading.Event()
         self._thread = start_helper("ssh", self._keep)
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether the host has not said how its command has ended."""
+        return self.report in (None, Report())
 
     def hang_up(self) -> None:
         """Has the command stop, and makes no more calls."""
@@ -54,6 +61,7 @@ class Connection:
                 if self._is_over.is_set():
                     self._call.hang_up()
                 self._has_logged_in = bool(self._call.answer(bool, ANSWER_PATIENCE_S))
+                self.has_run |= self._has_logged_in
                 self.report = self._call.answer(Report)
             self.report = report = self.report or Report()
             self._on_end(self, report)

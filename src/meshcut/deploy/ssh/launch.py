@@ -35,6 +35,7 @@ from meshcut.deploy.ssh.services import HostedRun
 from meshcut.deploy.ssh.survey import Survey, ask, ask_noted, only_run, refuse, runs_held
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address, Secret
+from meshcut.runtime.launch.result import exit_code_of_stop
 from meshcut.runtime.os.processes import allow_many_files
 from meshcut.runtime.os.supervisor import Interrupted, Signals
 from meshcut.storage import bucket_url
@@ -231,6 +232,11 @@ class Launch:
         if self._note and any(report.progress.committed_step for report in reports):
             with contextlib.suppress(OSError):  # A commit follows the copying of all earlier ones to these hosts.
                 self._note.write()
+        if signals.received and any(one.has_run for one in leaders) and all(one.is_lost for one in leaders):
+            raise MeshcutError(
+                "The coordinators' hosts are lost, so the last steps may not be saved. `meshcut status` shows the "
+                "latest commit. Run the same command to resume from it."
+            )
         return conclusion(end, reports)
 
     def _risks(self) -> Iterator[str]:
@@ -281,12 +287,8 @@ def conclusion(end: Report, reports: Sequence[Report]) -> Report:
     results = {json.loads(report.result)["committed_step"] or 0: report.result for report in reports if report.result}
     latest = results[max(results)] if results else ""
     committed = max([0, *results, *(report.progress.committed_step for report in reports)])
-    reported = max((report.progress for report in (end, *reports)), key=lambda progress: progress.time).step
-    if (end.exit_code or 0) > 128 and reported > committed:
-        raise MeshcutError(
-            f"The run has stopped, but its last steps could not be saved: it had reached step {reported}. The hosts' "
-            "output above says why. Mend that, and run the same command to resume from the last commit."
-        )
+    if (signal_number := (end.exit_code or 0) - 128) > 0:
+        exit_code_of_stop(signal_number, max(report.progress.step for report in (end, *reports)), committed)
     return Report(end.exit_code, result=end.result or ("" if end.is_diagnosis else latest))
 
 

@@ -56,6 +56,7 @@ def coordinator_setup(
         commit_of_other_data=prepared.commit_of_other_data,
         places=prepared.places,
         audit=prepared.audit,
+        generation_at_start=prepared.audit.generation,
         parent=parent.checkpoint.commit if parent else None,
         copies_parent=bool(parent and parent.is_copied),
         plans=tuple(each.plan for each in prepared.plans.scheduled if each.plan),

@@ -1,8 +1,10 @@
-"""The result that `train` returns, and that `meshcut train --json` prints."""
+"""The result that `train` returns and `meshcut train --json` prints, and the exit code of a stop."""
 
 import re
 from collections import Counter
 from dataclasses import dataclass
+
+from meshcut.errors import MeshcutError
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,24 @@ class TrainResult:
     """The signal that ended the run early, if one did."""
     evaluation: dict[str, object] | None = None
     """The metrics of the last evaluation that this command ran."""
+
+
+class UnsavedSteps(MeshcutError):
+    """A stop or a hand-over has ended without a commit of a step that had been reported."""
+
+
+def exit_code_of_stop(signal_number: int, reported: int, committed: int | None) -> int:
+    """Returns the exit code of a command that a signal has ended, or raises UnsavedSteps, whose code is 1.
+
+    Every launcher and every hand-over asks this. `reported` is the furthest step that any leader has reported, however
+    far the run has gone back since, and `committed` is the step of the log's latest commit.
+    """
+    if reported > (committed or 0):
+        raise UnsavedSteps(
+            f"The run has stopped, but its last steps could not be saved: it had reached step {reported}, and no step "
+            f"after {committed or 0} is committed. The output above says why. Run the same command to repeat them."
+        )
+    return 128 + signal_number
 
 
 def describe_result(result: TrainResult, run_dir: str, from_step: int | None) -> str:

@@ -34,7 +34,7 @@ from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training, check_request
-from meshcut.runtime.launch.result import TrainResult, advise_after_going_back
+from meshcut.runtime.launch.result import TrainResult, advise_after_going_back, exit_code_of_stop
 from meshcut.runtime.launch.run_record import (
     PreparedRun,
     collect_the_rest,
@@ -284,18 +284,11 @@ def conclude(launched: Launched) -> TrainResult:
     # A standby that leaves has an empty outcome.
     has_run_ended = not signals.hands_over and (outcome != Outcome() or not cluster.has_standbys)
     outcome = _as_logged(outcome, log, stopped_by) if stopped_by else outcome
-    if signals.received and has_run_ended and not training.caller_port:
-        _require_committed(min(reporter.furthest_step, training.steps), outcome.committed_step or 0)
+    if stopped_by and not training.caller_port:
+        # After a hand-over the command may have seen steps of the next leader's, which that one owes.
+        seen = min(reporter.furthest_step, training.steps) if signals.received and has_run_ended else 0
+        exit_code_of_stop(stopped_by, max(seen, outcome.unsaved or 0), outcome.committed_step)
     return reporter.result(bundle, outcome, stopped_by)
-
-
-def _require_committed(reported: int, committed: int) -> None:
-    """Fails a stop that has not saved a step which this command has shown. Its coordinator may not know of that one."""
-    if committed < reported:
-        raise MeshcutError(
-            f"The run has stopped, but it had reached step {reported}, and no step after {committed} is committed. "
-            "A failure undid the others. Run the same command again to repeat them."
-        )
 
 
 def _as_logged(outcome: Outcome, log: checkpoint.CommitLog, stopped_by: int) -> Outcome:

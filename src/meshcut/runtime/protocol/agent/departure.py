@@ -28,6 +28,7 @@ class Departure:
         """Whether the copies have been handed over, or the agent has given up."""
         self._machine, self._effects = machine, effects
         self._began_at: float | None = None
+        self._waits_since = float("inf")
         self._attempt = 0
         self._attempted: tuple[int | None, m.Heirs | None] | None = None
         """The leader and the heirs of the last attempt."""
@@ -41,6 +42,10 @@ class Departure:
         """Whether it counts on getting no new copies, and so may say at any time that its disk is not needed."""
         return self._began_at is not None
 
+    def awaits_leader(self, now: float) -> None:
+        """Counts a wait for the next leader towards the time that the whole hand-over may wait."""
+        self._waits_since = min(self._waits_since, now)
+
     def advance(self, now: float, leader: int | None, wait_s: float, is_disk_stuck: bool) -> None:
         """Starts an attempt if one is due, or gives up. Call it once no commit can put new copies on this machine."""
         if self.is_over:
@@ -48,7 +53,7 @@ class Departure:
         if self._began_at is None:
             self._began_at = now
         awaits_heirs = leader is not None and self.heirs is None
-        is_late = now - self._began_at >= max(wait_s, RETRY_S * awaits_heirs)
+        is_late = now - min(self._began_at, self._waits_since) >= max(wait_s, RETRY_S * awaits_heirs)
         is_new = self._attempted != (leader, self.heirs)
         is_due = self._retry_at is not None and now >= self._retry_at and not is_late
         if (is_new or is_due) and not awaits_heirs:

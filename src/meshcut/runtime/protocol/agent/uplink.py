@@ -19,6 +19,8 @@ class Uplink:
         self.assignment: m.Assignment | None = None
         """The latest, which is kept after its sender is lost."""
         self.assigned_at = 0.0
+        self.lost_at = float("-inf")
+        """When it last lost a leader, or began to look for the one that its dead predecessor had."""
         self.lease_until = self._lease_limit = float("-inf")
         """When the leader will have been silent for too long, and the latest that this may be. See worker_lease.py."""
         self.status = self._leaders_status = status
@@ -30,6 +32,16 @@ class Uplink:
     def retained(self) -> Retained | None:
         """The saves that must be kept, if a leader has said so."""
         return self.assignment.retained if self.assignment else None
+
+    @property
+    def committed(self) -> int:
+        """The step of the latest commit that it has heard of, or 0."""
+        return self.retained.latest.step if self.retained and self.retained.latest else 0
+
+    def awaits_successor(self, now: float, finished: int) -> bool:
+        """Returns whether the leader has only just been lost, with steps that its successor may have to commit."""
+        may_be_needed = self.assignment is None or max(self.assignment.reported, finished) > self.committed
+        return may_be_needed and now - self.lost_at < self._timing.successor_s
 
     def reached(self, coordinator: int) -> None:
         """Notes a new connection, which gets a status at once."""
@@ -49,8 +61,9 @@ class Uplink:
         self._lease_limit = max(self._lease_limit, min(assignment.lease_until, own_limit))
         self.lease_until = min(now + self._timing.silence_s, self._lease_limit)
 
-    def lose_leader(self) -> None:
+    def lose_leader(self, now: float) -> None:
         """Ends the lease."""
+        self.lost_at = now
         self.leader, self.lease_until, self._lease_limit = None, float("-inf"), float("-inf")
         self._heartbeat_at = float("-inf")  # The standbys should hear of it at once.
 

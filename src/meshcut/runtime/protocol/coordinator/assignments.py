@@ -94,6 +94,7 @@ class Assignments:
             retained=log.retained if log else None,
             abandoned=lead.commits.abandoned,
             is_stopping=lead.is_stopping,
+            reported=lead.reported,
             stall_limit_s=self._stragglers.limit_s,
             needs_help=self._stragglers.lacks_spare or self._failures.keep_coming,
             stepped_in=self._membership.stepped_in,

@@ -73,6 +73,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """The other run's commit at which this one begins until it has its own, and whether it first commits that state."""
     log_length_at_start: int | None = None
     """With standbys, the log's length when this command started. An end that is recorded after that ends it too."""
+    generation_at_start: int = 0
+    """The log's generation when this command started. Agents may remember earlier ones, which no longer count."""
     verifies_last_commit: bool = False
     """Whether `last_step` was committed before this command, on local disks, so that only the agents can verify it."""
     damage: str | None = None

@@ -4,7 +4,7 @@ import enum
 from typing import NamedTuple
 
 from meshcut.runtime.protocol.events import RecordPlacement
-from meshcut.runtime.protocol.messages import Fault
+from meshcut.runtime.protocol.messages import Fault, Outcome
 
 
 class Tell(enum.Enum):
@@ -58,4 +58,11 @@ class End(NamedTuple):
     """The `Outcome.unverified`."""
 
 
-Decision = Tell | Assign | Reassign | Place | ReviewAgain | Abort | StepDown | EndAfter | End
+class Leave(NamedTuple):
+    """This coordinator exits. The agents hear nothing of that, unless it names a generation of its own to end."""
+
+    outcome: Outcome
+    ends_generation: int | None = None
+
+
+Decision = Tell | Assign | Reassign | Place | ReviewAgain | Abort | StepDown | EndAfter | End | Leave

@@ -1,7 +1,8 @@
 """Where a coordinator stands: its phase, its generation and the settings in force."""
 
 import enum
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from meshcut.runtime.protocol.coordinator.auditing import Auditing
 from meshcut.runtime.protocol.coordinator.commits import Commits
@@ -21,9 +22,17 @@ class Phase(enum.Enum):
     DONE = enum.auto()
 
 
+class Order(NamedTuple):
+    """A signal that the coordinator has had, or that it has inherited from a dead leader."""
+
+    hands_over: bool
+    """Whether only this coordinator is to exit. Otherwise the whole run is."""
+    at: float
+
+
 @dataclass
 class Leadership:
-    """The state that machine.py shares with gathering.py and assignments.py."""
+    """The state that machine.py shares with the policies."""
 
     now: float
     """The time of the event that is being handled."""
@@ -35,12 +44,44 @@ class Leadership:
     """The generation that this coordinator began last, or 0 while it does not lead."""
     state: GenerationState | None = None
     """The generation that is running, or the one that failed until its failure has been handled."""
-    lost_until: int = 0
-    """The last step that it has reported in any generation that has ended."""
-    is_stopping: bool = False
-    is_resigning: bool = False
-    stopped_at: float = float("-inf")
-    """Whether the whole run was told to stop, or only this coordinator, and when."""
+    reported: int = 0
+    """The furthest step that was reported in a generation that has ended, under any leader."""
+    order: Order | None = None
+    first_followed: float = float("inf")
+    """The first generation of another leader's that it has seen alive."""
+    goes_back_in: int = 0
+    """The generation in which it has found a rollback to carry out. What was reached before that is given up."""
+    terms: list[range] = field(default_factory=list)
+    """The generations that it has begun itself."""
+
+    @property
+    def is_stopping(self) -> bool:
+        """Whether the whole run was told to stop."""
+        return self.order is not None and not self.order.hands_over
+
+    @property
+    def told_at(self) -> float:
+        """When the order came."""
+        return self.order.at if self.order else float("-inf")
+
+    def begin(self, generation: int) -> None:
+        """Notes that the log has accepted a generation of this coordinator's."""
+        first = self.terms.pop().start if self.generation else generation
+        self.terms.append(range(first, generation + 1))
+        self.generation, self.phase = generation, Phase.GATHERING
+
+    def has_led(self, generation: int) -> bool:
+        """Returns whether this coordinator began a generation."""
+        return any(generation in term for term in self.terms)
+
+    def is_of_this_command(self, generation: int) -> bool:
+        """Returns whether a generation has run since this coordinator's command started."""
+        is_recent = generation > self.config.generation_at_start or generation >= self.first_followed
+        return is_recent and generation >= self.goes_back_in
+
+    def is_of_predecessor(self, generation: int) -> bool:
+        """Returns whether such a generation came right before this leader's, so that nothing has happened since."""
+        return generation == self.generation - 1 and self.is_of_this_command(generation)
 
     @property
     def running(self) -> GenerationState | None:

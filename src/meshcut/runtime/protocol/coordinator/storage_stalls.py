@@ -1,19 +1,13 @@
-"""Limits how long those who have been told to stop wait for storage that makes no progress.
+"""Measures for how long storage has made no progress, which limits the wait of those who have been told to stop.
 
 A run waits for a hung mount or an absent bucket with no limit, since it loses nothing by that. A stop needs one more
 commit, and so would wait for ever too. A save that is only slow is always waited for.
 """
 
-from collections.abc import Iterator
-
-from meshcut.runtime.protocol.coordinator.decisions import Decision, End
 from meshcut.runtime.protocol.coordinator.leadership import Leadership
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Slowdown
-
-LIMITS_OF_A_STOP = 2
-"""A stop of the whole run waits for this many stall limits. By default that is the time that `submit` gives it."""
 
 
 class StorageStalls:
@@ -30,8 +24,13 @@ class StorageStalls:
         """Returns whether one wait has gone on for this long after the given time."""
         return self.worst is not None and min(self.worst.lasted_s, self._lead.now - since) >= seconds
 
-    def watch(self) -> Iterator[Decision]:
-        """Finds the longest wait, and ends a stop that it has held up for too long."""
+    @property
+    def is_log_idle(self) -> bool:
+        """Whether nothing is being asked of the log."""
+        return self._log_queue.idle
+
+    def watch(self) -> None:
+        """Finds the longest wait."""
         lead = self._lead
         waits = [stall for member in self._membership.working if (stall := member.status.disk_stall)]
         if waits:
@@ -39,8 +38,3 @@ class StorageStalls:
         if (log_s := self._log_queue.stuck_s(lead.now)) >= lead.config.timing.slow_s:
             waits.append(Slowdown("the coordinator has waited for the commit log", log_s, is_stuck=True))
         self.worst = max(waits, key=lambda wait: wait.lasted_s, default=None)
-        is_confirmed = lead.running is not None and lead.running.confirming.allows(restarts=False)
-        is_waiting = lead.is_stopping and not (lead.has_last_commit and is_confirmed and self._log_queue.idle)
-        if is_waiting and self.has_lasted(LIMITS_OF_A_STOP * lead.config.stall_limit_s, lead.stopped_at):
-            what = "check the last commit" if lead.has_last_commit and not is_confirmed else "commit"
-            yield End(f"Could not {what} before stopping: {self.worst}. Run the same command again to resume.")

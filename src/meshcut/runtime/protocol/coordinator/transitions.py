@@ -17,6 +17,7 @@ from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.log_watch import LogWatch
 from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.stopping import Stopping
 from meshcut.runtime.protocol.coordinator.training import Training
 from meshcut.runtime.protocol.messages import Fault
 
@@ -30,6 +31,7 @@ class Transitions:
         membership: Membership,
         training: Training,
         failures: Failures,
+        stopping: Stopping,
         gathering: Gathering,
         assignments: Assignments,
         election: LeaderElection,
@@ -40,8 +42,7 @@ class Transitions:
         self.is_first_generation = False
         self.ending: Ending | None = None
         """The last request to the log, while the coordinator waits for it."""
-        self._gave_way_in = -1
-        """The generation that it gave up for want of the log, with steps that it had reported and not committed."""
+        self._stopping = stopping
         self._lead, self._membership, self._training, self._failures = lead, membership, training, failures
         self._gathering, self._assignments, self._election = gathering, assignments, election
         self._log_watch, self._log_queue, self._effects = log_watch, log_queue, effects
@@ -70,7 +71,8 @@ class Transitions:
         if lead.state:
             lead.state.fault = m.root_cause(lead.state.fault, fault)
         if state := lead.running:
-            lead.phase, lead.lost_until = Phase.CLAIMING, max(lead.lost_until, state.reported)
+            lead.phase = Phase.CLAIMING
+            self._stopping.failed(state)
             lead.commits.discard_failed_save(state)  # The log may need the room.
             self._assignments.broadcast()
             self._log_queue.ask(s.BeginGeneration(fault.reason, takeover=False))
@@ -86,8 +88,8 @@ class Transitions:
         outcome = msgspec.structs.replace(lead.commits.conclude(error, unverified), bounds=bounds)
         if owes_audit:
             outcome = msgspec.structs.replace(outcome, unaudited="stopped" if lead.is_stopping else "no machines")
-        if lead.is_stopping and not (error or outcome.note):
-            outcome = msgspec.structs.replace(outcome, note=self._describe_lost_work())
+        if not (error or lead.commits.is_going_back):
+            outcome = msgspec.structs.replace(outcome, unsaved=self._stopping.unsaved)
         finish = m.Finish(lead.config.program, outcome, log.retained if log else None, lead.generation)
         self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
         if lead.config.num_coordinators > 1 and lead.generation and (error or lead.is_stopping):
@@ -95,35 +97,12 @@ class Transitions:
         else:
             self.conclude(outcome)
 
-    def leave(self) -> None:
-        """Ends a coordinator that hands over or stands by. Its outcome is empty, unless it leaves steps unsaved."""
-        lead, error = self._lead, None
-        if (state := lead.running) and state.reported > lead.start_step:
-            why = state.save_error or "the storage or a machine made no progress"
-            error = (
-                f"Could not commit step {state.reported} before handing over: {why.rstrip('.')}. "
-                "The next leader goes on from the latest commit."
-            )
-        elif lead.is_stopping and self._election.known_generation <= self._gave_way_in:
-            error = "Could not commit before stopping: the commit log has failed. Run the same command again to resume."
-            # It is still the last leader that the agents know, so they end the run for it, standbys included.
-            finish = m.Finish(lead.config.program, m.Outcome(error=error), None, self._gave_way_in)
+    def leave(self, outcome: m.Outcome, ends_generation: int | None) -> None:
+        """Ends a coordinator that hands over or stands by."""
+        if ends_generation is not None:
+            finish = m.Finish(self._lead.config.program, outcome, None, ends_generation)
             self._effects += [s.ToAgent(agent, finish) for agent in self._membership.members]
-        elif self._election.known_generation <= self._gave_way_in:
-            error = (
-                "Could not commit before handing over: the commit log has failed. "
-                "The next leader goes on from the latest commit."
-            )
-        self.conclude(m.Outcome(error=error, note=None if error else self._describe_lost_work()))
-
-    def _describe_lost_work(self) -> str | None:
-        committed, reported = self._lead.start_step, self._gathering.last_reported
-        if not self._lead.generation or committed >= reported:
-            return None
-        return (
-            f"The work after step {committed}, up to step {reported}, was lost in a failure and could not be done "
-            "again before stopping. A resume repeats it."
-        )
+        self.conclude(outcome)
 
     def conclude(self, outcome: m.Outcome) -> None:
         """Ends this coordinator, and tells no agent."""
@@ -141,13 +120,12 @@ class Transitions:
             return
         if lead.generation:
             self._record("stepped_down", generation=lead.generation, reason=reason)
-            has_unsaved_steps = max(lead.lost_until, lead.state.reported if lead.state else 0) > lead.start_step
-            self._gave_way_in = lead.generation if has_unsaved_steps and rival_generation is None else -1
+            self._stopping.stepped_down(is_replaced=rival_generation is not None)
         replaced_generation = 0 if rival_generation is None else lead.generation
         self._election.give_way(lead.now, rival_generation or 0, replaced_generation, log_length)
         self._log_queue.give_up()
         lead.auditing = Auditing(lead.config.audit, self._log_queue, self._effects)
-        lead.phase, lead.generation, lead.state, lead.lost_until = Phase.STANDBY, 0, None, 0
+        lead.phase, lead.generation, lead.state = Phase.STANDBY, 0, None
         lead.commits.leave_to_successor()
         for member in self._membership.members.values():
             member.ranks = ()

@@ -27,6 +27,8 @@ class Stop(Event, frozen=True):
     """Whether a coordinator is to leave the run to its standbys. Otherwise a leader ends it on every machine."""
     reported: int = 0
     """The highest step that the command has seen, which an earlier coordinator may have reported."""
+    is_replacement: bool = False
+    """Whether this process has taken the place of one that died, and so may be needed before it has found the run."""
 
 
 class Record(Effect, frozen=True):

@@ -39,6 +39,8 @@ class Outcome(msgspec.Struct, frozen=True):
     """Why the agents have not verified the commit with which a command that had nothing to do is to end."""
     unaudited: Literal["stopped", "no machines"] | None = None
     """Why the run has ended without an error although its audit has not passed."""
+    unsaved: int | None = None
+    """The furthest step that was reported, if a stop or a hand-over has ended without a commit of it."""
     bounds: dict[str, int] = {}
     """The worst figures of the plans, other than the run's own, on which the measurements may have been made."""
 
@@ -68,13 +70,18 @@ class Status(Message, frozen=True, omit_defaults=True):
     """The highest generation that the agent has heard of."""
     led: bool = False
     """Whether the agent holds a lease from that generation's coordinator."""
+    leader_silence_s: float = 0.0
+    """How long ago it last heard from that coordinator."""
     leader_needs_help: bool = False
     is_loaded: bool = False
     """Whether it has a worker for each slot that is idle or running, and so could soon take part in a generation."""
     stepped_in: int = 0
     """The latest `Assignment.stepped_in` that it has heard for its program."""
     unrecorded_bars: tuple[Bar, ...] = ()
-    """Those of its latest Assignment."""
+    reported: int = 0
+    committed: int = 0
+    is_stopping: bool = False
+    """These four are those of its latest Assignment, for that leader's successor."""
     leaving: bool = False
     """Whether the agent was told to stop, and is waiting for a commit before it exits."""
     is_released: bool = False
@@ -233,6 +240,8 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """It is set for a machine that is to hand over its copies, until that has reported hearing of these heirs."""
     is_stopping: bool = False
     """Whether the whole run was told to stop."""
+    reported: int = 0
+    """The furthest step that an earlier generation has reported."""
     twin: str = ""
     """For a machine that is leaving, another that stays and uses the same directory."""
     stall_limit_s: float = STALL_LIMIT_S

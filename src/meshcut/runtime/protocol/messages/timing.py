@@ -24,6 +24,8 @@ class Timing(msgspec.Struct, frozen=True):
     """A disk call, a save or a batch that holds up the run for this long is reported in a `slow` event."""
     grace_s: float = 60.0
     """A paused worker is replaced at once, but it gets this long to wake and report its abort before it is killed."""
+    successor_s: float = 8.0
+    """An agent that was told to stop, and has lost its leader with steps uncommitted, waits this long for another."""
     drain_s: float = 60.0
     """An agent that was told to stop waits this long for a machine that can take its copies."""
 
