@@ -99,6 +99,11 @@ class Job:
     """Does the slow work that a front end's first batch would, and reads no data. A loader calls it while it waits."""
     read_data: Callable[[Callable[[], Any]], Any] | None = None
     """Calls a function that reads the job's sources, among the settings that a front end gives to `batch`."""
+    seeds: Callable[[], Sequence[int]] | None = None
+    """Returns the seeds that the job's own code has set, such as PyTorch's. They change the key that `init` gets."""
+    confirm_step: Callable[[int], None] | None = None
+    """Raises if the step would no longer do with `batch(n)` what was compiled. Whoever feeds a step calls this once
+    the batch's rows are loaded, and before the workers get them. An audit of earlier batches does not."""
 
     def __post_init__(self) -> None:
         for name in _REQUIRED:
@@ -136,6 +141,13 @@ class Job:
         """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
         own, *of_set = name.split("/")
         return self.evaluations[of_set[0]].evaluate if of_set else getattr(self, own)
+
+    def first_key(self, seed: int) -> jax.Array:
+        """Returns the key that `init` gets in a run with this seed."""
+        key = jax.random.key(seed)
+        for own in self.seeds() if self.seeds else ():
+            key = jax.random.fold_in(jax.random.fold_in(key, own >> 32), own % (1 << 32))
+        return key
 
     def batch_of_set(self, name: str, number: int) -> Any:
         """Makes a batch of one of the `evaluations`."""

@@ -2,7 +2,7 @@
 
 The reference is the loop that defines what a job means:
 
-    state = jax.jit(init)(jax.random.key(seed))
+    state = jax.jit(init)(job.first_key(seed))
     for n in range(steps):
         state, metrics = jax.jit(step)(state, batch(n))
 
@@ -86,7 +86,7 @@ class Lockstep:
         The steps go on from the state `before`, if one is given.
         """
         job, bundle = self._job, self._bundle
-        state, comparisons = self._compare(on_mesh, "init", "init", jax.random.key(seed))
+        state, comparisons = self._compare(on_mesh, "init", "init", job.first_key(seed))
         if self._start:
             state, compared = self._load_weights(on_mesh, self._start, state, seed)
             kept = [each for each in comparisons if each.leaf not in self._start.replaced]
@@ -121,7 +121,7 @@ class Lockstep:
         if not (derive := self._bundle.functions.get("derive")):
             return state, []
         reads = [start.read_whole(each.name, each.dtype) for each in derive.inputs[len(leaves) + 1 :]]
-        return self._compare(on_mesh, "init from weights", "derive", state, jax.random.key(seed), reads)
+        return self._compare(on_mesh, "init from weights", "derive", state, self._job.first_key(seed), reads)
 
     def compare_last_step(self, on_mesh: MeshCall, stage: str) -> list[Comparison]:
         """Repeats the last step of `compare_run` with another plan, which is a plain function named "call"."""

@@ -249,6 +249,8 @@ class Run:
             identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
             with user_code(f"running batch({step})", remedy=""), placing(block):
                 arrays = self._arrays_of(self._checked_job.batch(step))
+                if self._job.confirm_step:
+                    self._job.confirm_step(step)
         except BaseException as error:
             if isinstance(error, MeshcutError) and not isinstance(error.__cause__, SystemExit):
                 unseen_errors.note(self._job.batch, step, str(error))  # Ctrl-C may take its place.

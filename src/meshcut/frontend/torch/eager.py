@@ -32,6 +32,7 @@ from meshcut.frontend.torch.placement import note_names_of_the_host
 from meshcut.frontend.torch.program import evaluation_key, step_key
 from meshcut.frontend.torch.random_draws import Draws
 from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.seeds import CudaGenerator
 from meshcut.frontend.torch.session import Code, Session, leaf_name
 from meshcut.job.child import is_in_fork
 from meshcut.job.definition import Apart
@@ -115,9 +116,9 @@ class _Loop:
     """The user's own loop, which takes one call at a time."""
 
     def __init__(self, code: Code, ask: Callable[..., Any]) -> None:
-        self._ask = ask
+        self._ask, self._cuda = ask, CudaGenerator()
         note_names_of_the_host(code.snapshot())
-        with devices.as_on_gpu(), Draws(is_step=False).seeded():
+        with devices.as_on_gpu(), Draws(is_step=False).seeded(), self._cuda.standing_in():
             self._session = Session(code)
         self._scheduler, self._position = code.schedule(self._session.optimizer) if code.schedule else None, 0
 
@@ -130,7 +131,9 @@ class _Loop:
             self._schedule_for(request.number)
         batch = map_leaves(_as_in_step, batches.raw(request.number))
         session.restart_generators(before := session.snapshot({"evaluation": evaluate}))
-        with devices.as_on_gpu(Unpatched()), Draws(True, request.number + 1).seeded(), _SameDraws(self._ask):
+        self._cuda.reset()
+        draws, same = Draws(True, request.number + 1), _SameDraws(self._ask, self._cuda)
+        with devices.as_on_gpu(Unpatched()), draws.seeded(), self._cuda.standing_in(), same:
             returned = session.evaluate(evaluate, batch) if evaluate else session.step(batch)
         results = {f"metrics/{name}".rstrip("/"): x for name, x in leaves_of(returned).items() if x is not None}
         results |= {} if evaluate else self._tensors(request)
@@ -163,9 +166,9 @@ def _as_in_step(_: str, leaf: Any) -> Any:
 class _SameDraws(private.DispatchMode):
     """Has the checking process run each operator that draws random numbers, and runs every other one in PyTorch."""
 
-    def __init__(self, ask: Callable[..., Any]) -> None:
+    def __init__(self, ask: Callable[..., Any], cuda: CudaGenerator) -> None:
         super().__init__()
-        self._ask = ask
+        self._ask, self._cuda = ask, cuda
 
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
@@ -176,6 +179,10 @@ class _SameDraws(private.DispatchMode):
             return op(args[0].double(), *args[1:], **kwargs).float()
         if not kernels.draws(op) or "attention" in op.name():
             return op(*args, **kwargs)
+        with self._cuda.drawing():
+            return self._drawn(op, args, kwargs)
+
+    def _drawn(self, op: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         operands = (args, kwargs, torch.default_generator)
         sent = private.map_leaves(lambda x: x.detach().clone() if isinstance(x, torch.Tensor) else x, operands)
         result, twins = self._ask("draw", str(op), sent)

@@ -23,6 +23,7 @@ from meshcut.frontend.torch.preprocessing import preprocessing_files
 from meshcut.frontend.torch.program import Program
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
+from meshcut.frontend.torch.seeds import SeedsOfJob
 from meshcut.frontend.torch.session import Code, leaf_name
 from meshcut.frontend.torch.skipped_steps import STATE_OF_PYTHON
 from meshcut.frontend.torch.unmade import flags_for
@@ -115,6 +116,7 @@ def job(
             for_shapes=for_shapes,
             prepare_batches=it.prepare_batches,
             read_data=it.read_data,
+            seeds=lambda: it.wall.recorded_run.seeds,
             **{"decode": getattr(tokenizer, "decode", None), **options},
         )
 
@@ -137,7 +139,7 @@ class _Translation:
     """Records the user's code when it is first needed."""
 
     def __init__(self, code: Code, tokenizer: Any) -> None:
-        self.code, self._tokenizer = code, tokenizer
+        self.code, self._tokenizer, self._seeds = code, tokenizer, SeedsOfJob()
         self.shapes: list[Batches] = []
         """The batch function, once for each of its shapes."""
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
@@ -205,7 +207,7 @@ class _Translation:
     def wall(self) -> Wall:
         """What the host's code runs behind. It has to know the step, so a batch loader records that too."""
         with jax.core.eval_context(), without_garbage_collection():
-            return Wall(RecordedRun(self.code, self.shapes, self.evaluations))
+            return Wall(RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make()))
 
     def prepare_batches(self) -> None:
         _ = self.wall

@@ -25,6 +25,8 @@ _TEXT_OF_A_DEVICE = re.compile(r"\.device\.type\b|str\(.*\.device\)|\.device}")
 _MOVES = ("to", "cpu", "type", "type_as", "as_tensor", "asarray")
 _is_any_marked = False
 """Until one is, no call needs to be looked into."""
+_running: list[tuple[torch.device | None, Any, dict[str, Any]]] = []
+"""The destination and the arguments of each function that has been called and has not yet returned."""
 
 
 def is_accelerator(device: Any) -> bool:
@@ -51,7 +53,11 @@ def placed(call: Callable[[Any, dict[str, Any]], Any], name: str, args: Any, kwa
             args = tuple("cpu" if is_accelerator(arg) else arg for arg in args)
         elif name == "type":
             args = args[0], _name_of_type(args[1]).replace(".cuda", "")
-    result = call(args, kwargs)
+    _running.append((wanted, args, kwargs))
+    try:
+        result = call(args, kwargs)
+    finally:
+        _running.pop()
     if name == "_parse_to":
         return (MESH, *result[1:]) if wanted is MESH else result
     if not (wanted is MESH or _is_any_marked):
@@ -69,6 +75,14 @@ def placed(call: Callable[[Any, dict[str, Any]], Any], name: str, args: Any, kwa
         place = wanted or (MESH if any(each is MESH for each in places) else _UNSURE)
         _mark([storage for key, storage in made.items() if key not in given], place)
     return result
+
+
+def is_for_accelerator() -> bool:
+    """Tells whether the function that is running would make its result on an accelerator."""
+    wanted, args, kwargs = _running[-1] if _running else (_HOST, (), {})
+    if wanted is not None:
+        return wanted is MESH
+    return any(getattr(each, "place", _HOST) is MESH for each in _storages([*args, *kwargs.values()]).values())
 
 
 def _moved(tensor: torch.Tensor, wanted: torch.device) -> torch.Tensor:

@@ -1,5 +1,6 @@
 """Gathers every private name of PyTorch's that the front end uses, so that a new release has one file to break."""
 
+import inspect
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
@@ -215,6 +216,20 @@ def radam_in_float64() -> AbstractContextManager[Any]:
 def version_of(tensor: torch.Tensor) -> int | None:
     """Returns how often a real tensor has been written to, if PyTorch counts that."""
     return None if tensor.is_inference() else int(tensor._version)
+
+
+def seeds_queued_for_cuda() -> list[int]:
+    """Returns the seeds that CUDA will be given when it starts, with the one that counts last."""
+    calls = (inspect.getclosurevars(each[0]) for each in torch.cuda._lazy_seed_tracker.get_calls() if each)
+    return [each.nonlocals["seed"] % (1 << 64) for each in calls]
+
+
+def keeping_seeds_queued_for_cuda() -> AbstractContextManager[Any]:
+    return mock.patch.dict(vars(torch.cuda._lazy_seed_tracker))
+
+
+def state_after_seeding(seed: int) -> torch.Tensor:
+    return torch._C.Generator().manual_seed(seed).get_state()
 
 
 def identity_of(generator: torch.Generator) -> int:

@@ -13,6 +13,7 @@ import torch
 
 from meshcut.frontend.torch import private, tensors
 from meshcut.frontend.torch.interpreter import Interpreter
+from meshcut.frontend.torch.seeds import Seeds
 
 _SEED = 0x6D657368
 """The seed at the start of each step. Any other shows that the user's code has seeded the generator."""
@@ -41,6 +42,7 @@ class Draws:
         self._is_step, self._seed = is_step, _SEED + ((serial + 1) << 32)
         self._owners: dict[int, int] = {}
         self._real_bytes = 0
+        self._has_drawn_unseeded = False
 
     def seed(self) -> None:
         torch.default_generator.manual_seed(self._seed)
@@ -63,10 +65,18 @@ class Draws:
         generator = next((each for each in arguments if isinstance(each, torch.Generator)), torch.default_generator)
         with private.without_modes():
             drawn = int(torch.randint(1 << 62, (), generator=generator, device="cpu"))
+        self._has_drawn_unseeded |= generator.initial_seed() == self._seed
         number = drawn % (1 << 32)
         while self._owners.setdefault(number, drawn) != drawn:  # JAX folds in only 32 bits, and those may collide.
             number = (number + 1) % (1 << 32)
         return number, self._is_step and generator.initial_seed() not in (_SEED, self._seed)
+
+    def seeds_of_run(self, before: Seeds, of_cuda: int | None) -> Seeds:
+        """Returns the seeds that decide a run, once `make` has run. It may have replaced those from `before` it."""
+        of_host = torch.default_generator.initial_seed()
+        own = [each for each in (of_host, of_cuda) if each is not None and each != self._seed]
+        is_replaced = of_host != self._seed and not self._has_drawn_unseeded
+        return tuple(dict.fromkeys([*(() if is_replaced else before), *own]))
 
     def in_pytorch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> torch.Tensor | None:
         """Returns PyTorch's own numbers for a draw that `make` takes from a generator of its own, and else None.

@@ -29,6 +29,7 @@ from meshcut.frontend.torch.recordings import Numbering, calls_behind
 from meshcut.frontend.torch.refusals import Untraceable
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.rewinding import Rewinding
+from meshcut.frontend.torch.seeds import Seeds
 from meshcut.frontend.torch.session import Code, generators
 from meshcut.frontend.torch.skipped_steps import MoreState, SkippedSteps
 from meshcut.frontend.torch.tripwires import Alarm
@@ -42,9 +43,12 @@ class RecordedRun:
     """The recordings of a job. `shapes` has its batch function once for each shape, in the run's order."""
 
     recorder: Recorder
+    seeds: Seeds
+    """Those that the job has set by the end of `make`."""
     _replay: Replay
 
-    def __init__(self, code: Code, shapes: Sequence[Batches], evaluations: Evaluations) -> None:
+    def __init__(self, code: Code, shapes: Sequence[Batches], evaluations: Evaluations, seeds: Seeds = ()) -> None:
+        """The `seeds` were set before `make`."""
         self._evaluations, self._changing, is_done = dict(evaluations), Changing(), False
         key, first_hook, made = jax.eval_shape(jax.random.key, 0), RemovableHandle.next_id, None
         namespaces = [x for x in loaded_namespaces().values() if is_users_file(x.get("__file__"))] + code.namespaces
@@ -56,6 +60,7 @@ class RecordedRun:
                 with jax.core.eval_context(), torch.enable_grad():
                     with Replay(key, namespaces) as self._replay:
                         self.recorder = Recorder(code, self._replay, self._changing)
+                        self.seeds = self._replay.seeds_of_run(seeds)
                     if not made:
                         with rewinding.lasting():
                             self._prepare_batches(shapes)

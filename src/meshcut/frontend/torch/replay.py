@@ -39,6 +39,7 @@ from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.random import truncated_normal
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.random_draws import Draws
+from meshcut.frontend.torch.seeds import CudaGenerator, Seeds
 from meshcut.frontend.torch.shared_memory import SharedMemory
 from meshcut.frontend.torch.strides import Reshapes
 from meshcut.frontend.torch.tensors import Contents, TracedTensor
@@ -56,7 +57,7 @@ class Replay(Interpreter):
         """`namespaces` are the globals of the user's code."""
         super().__init__(key)
         self._namespaces = [vars(torch.compiler), *namespaces]
-        self._random = Draws(is_step=False)
+        self._random, self._cuda = Draws(is_step=False), CudaGenerator()
         self.conditions: dict[str, list[Value]] = defaultdict(list)
         """The booleans that are false if eager PyTorch would raise an error in this step, by its line and message."""
         self.foresee: Callable[[torch.Tensor], Any] = lambda tensor: None
@@ -78,6 +79,7 @@ class Replay(Interpreter):
     def __enter__(self) -> Self:
         with ExitStack() as stack:
             stack.enter_context(self._random.seeded())
+            stack.enter_context(self._cuda.standing_in())
             stack.enter_context(private.as_compiling())
             stack.enter_context(replaced({is_compiling: is_compiling_for_caller}, self._namespaces, False))
             stack.enter_context(self._showing_known_masks())
@@ -110,10 +112,15 @@ class Replay(Interpreter):
         self.key = values.given(key)
         self._random = Draws(is_step=True, serial=serial)
         self._random.seed()
+        self._cuda.reset()
         self.conditions.clear()
         self.reshapes.clear()
         self._gradients.clear()
         self._from_layout.clear()
+
+    def seeds_of_run(self, before: Seeds) -> Seeds:
+        """Returns the seeds that decide a run, if this context has run `make` and no step."""
+        return self._random.seeds_of_run(before, self._cuda.seed)
 
     def bind(self, tensor: torch.Tensor, array: Any) -> torch.Tensor:
         """Gives a traced tensor the elements of a JAX array or a `Value`, cast to its dtype, and returns it."""
@@ -340,7 +347,8 @@ class Replay(Interpreter):
         self.origin = origin
 
     def draw(self, arguments: Sequence[Any]) -> Value:
-        number, is_fixed = self._random.next(arguments)
+        with self._cuda.drawing():
+            number, is_fixed = self._random.next(arguments)
         for generator in (private.identity_of(each) for each in arguments if isinstance(each, torch.Generator)):
             self.is_reseeded[generator] = is_fixed and self.is_reseeded.get(generator, True)
         with jax.core.eval_context():

@@ -11,6 +11,7 @@ from meshcut.frontend.torch import kernels
 from meshcut.frontend.torch.changes import definition_of
 from meshcut.frontend.torch.holders import Holder
 from meshcut.frontend.torch.refusals import Crossing
+from meshcut.frontend.torch.seeds import keeping_seeds
 
 _ACCESS: dict[str, tuple[Callable[[], Any], Callable[[Any], object]]] = {
     "grad mode": (torch.is_grad_enabled, torch.set_grad_enabled),
@@ -41,7 +42,8 @@ SETTINGS = {"PyTorch's settings": Holder("{path}[{key}]", _read, _write, is_copy
 def keeping_settings(who: str, function: Any) -> Iterator[None]:
     """Returns a context for one of the host's functions, which is refused if it leaves a setting changed."""
     before = _read()
-    yield
+    with keeping_seeds():
+        yield
     if changed := [name for name, value in _read().items() if value != before[name]]:
         _write(before)
         reason = f"The job's `{who}` changes PyTorch's {changed[0]}. The step is compiled once, and would not see that."

@@ -242,6 +242,8 @@ def _make(job: Job, request: Request) -> Reply:
     try:
         with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
+            if request.function == "batch" and request.offsets is not None and job.confirm_step:
+                job.confirm_step(request.step)
     except MeshcutError as error:
         return Reply({}, f"{error}\n{NOT_AGAIN}")
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
