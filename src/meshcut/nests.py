@@ -51,3 +51,25 @@ def leaves_in(nest: Any) -> list[Any]:
     leaves: list[Any] = []
     map_nests(leaves.append, nest, maps_attributes=False)
     return leaves
+
+
+def map_in_order(function: Callable[[Any], Any], nest: Any, is_leaf: Callable[[Any], bool] | None = None) -> Any:
+    """Maps a nest of mappings, tuples and lists. Unlike JAX, it keeps the order of a dict, which a step may use."""
+    if is_leaf and is_leaf(nest):
+        return function(nest)
+    if isinstance(nest, Mapping):
+        result: Any = copy.copy(nest) if isinstance(nest, MutableMapping) else {}
+        for key, child in nest.items():
+            result[key] = map_in_order(function, child, is_leaf)
+        return result
+    if type(nest) in (list, tuple) or (isinstance(nest, tuple) and hasattr(nest, "_fields")):
+        children = [map_in_order(function, child, is_leaf) for child in nest]
+        return type(nest)(*children) if hasattr(nest, "_fields") else type(nest)(children)
+    return function(nest)
+
+
+def leaves_in_order(nest: Any) -> list[Any]:
+    """Returns the leaves that `map_in_order` finds."""
+    leaves: list[Any] = []
+    map_in_order(leaves.append, nest)
+    return leaves

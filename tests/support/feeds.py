@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from meshcut.data.cursor import Cursor, Cursors, find_misread
-from meshcut.data.reading import Reading
+from meshcut.data.reading import Reading, feed_of
 from meshcut.data.resuming import Resumption
 from meshcut.data.schedules import as_feed
 
@@ -58,7 +58,7 @@ class Run:
     def train(self, build, steps, machines=1, may_change=False, place=None, faults=()):
         """Runs a command. After each step in `faults`, it goes back to the last commit, with one new loader."""
         step, cursor = self.cursors.step, self.cursors.now
-        resumption = Resumption(as_feed(build()), step)
+        resumption = Resumption(feed_of(batch := as_feed(build())) or batch, step)
         if may_change or resumption.pending(cursor, place or {}):
             self.cursors = Cursors.beginning(step, resumption.after_a_change(cursor, place or {}))
         else:

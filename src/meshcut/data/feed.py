@@ -5,7 +5,7 @@ import dataclasses
 import functools
 import itertools
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from fractions import Fraction
 from numbers import Integral, Real
 from typing import Any, TypeVar
@@ -14,14 +14,13 @@ import jax
 import numpy as np
 
 from meshcut.data import packing, placing
+from meshcut.data.adapters import as_source
 from meshcut.data.cursor import Cursor
-from meshcut.data.examples import Examples
 from meshcut.data.mixture import Stage
 from meshcut.data.reader import Draw, Reader
 from meshcut.data.records import detached, hash_record
 from meshcut.data.sources import Indexed, Source, Streamed, positive
 from meshcut.data.stacking import Records, in_parts
-from meshcut.data.streams import Stream
 from meshcut.errors import BadInput
 from meshcut.nests import map_nests
 from meshcut.rows import Rows
@@ -86,6 +85,11 @@ class Feed:
     def unnamed(self) -> frozenset[str]:
         """The names that the user has not chosen. Such a source is known by its records alone."""
         return frozenset()
+
+    @property
+    def gives_tensors(self) -> bool:
+        """Whether its batches may hold PyTorch's tensors."""
+        return any(source.gives_tensors for source in self.sources_of())
 
     def sources_of(self, name: str | None = None) -> list[Source]:
         """Returns the sources that any stage has under a name, or all of them."""
@@ -179,20 +183,6 @@ class Feed:
 
 def _is_same_everywhere(stage: Stage) -> bool:
     return all(source.same_everywhere for source in stage.sources.values())
-
-
-def as_source(given: Any, name: str) -> Source:
-    """Returns the source that reads whatever the user has given under a name."""
-    if isinstance(given, Source):
-        return given
-    if hasattr(given, "__getitem__") and hasattr(given, "__len__") and not isinstance(given, str | Mapping):
-        return Examples(given)
-    if isinstance(given, Iterable) and not isinstance(given, str | Mapping):
-        return Stream(given)
-    raise BadInput(
-        f'The Feed\'s source "{name}" is a {type(given).__name__}. Give a TokenFiles, an Examples, a Stream or a '
-        "dataset."
-    )
 
 
 def require_name(name: Any) -> str:

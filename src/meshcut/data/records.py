@@ -32,6 +32,10 @@ def detached(record: Any) -> Any:
         return _copy_of_leaf(record)
     if isinstance(record, (*_NUMBERS, str, bytes)):
         return record
+    if type(record) in (tuple, list):
+        return type(record)(map(detached, record))
+    if _is_tensor(record):
+        return record.clone()
     return map_nests(_copy_of_leaf, record, is_leaf=is_list_of_numbers)
 
 

@@ -82,6 +82,10 @@ class OfSources(Feed):
         return [Stage(at, {name: source}, {name: Fraction(1)}, self._sizes[at]) for (at, source), name in named]
 
     @property
+    def gives_tensors(self) -> bool:
+        return any(source.gives_tensors for source in self._sources.values())
+
+    @property
     def unnamed(self) -> frozenset[str]:
         return frozenset(self._names) - {source.name for source in self._sources.values()}
 

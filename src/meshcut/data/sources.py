@@ -29,6 +29,8 @@ class Source(abc.ABC):
     same_everywhere = False
     """Whether no second machine needs to load its rows."""
     lanes = 1
+    gives_tensors = False
+    """Whether its batches may hold PyTorch's tensors."""
     collator: Callable[[list[Any]], Any] | None = None
     """The function of the user's with which `assemble` makes a batch, if there is one."""
     is_for_evaluation = False

@@ -1,20 +1,20 @@
 """Defines `Stream`, which users import from meshcut.data."""
 
-import contextlib
 import copy
 import functools
 from collections.abc import Callable, Iterable, Iterator
 from fractions import Fraction
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from meshcut.corpus import hash_dataset, is_from_grain
 from meshcut.data.cursor import Cursor, Offset, Place, Standing
 from meshcut.data.mixture import Stage
+from meshcut.data.passes import SeededPass, for_pass, open_plainly
 from meshcut.data.reader import Reader
 from meshcut.data.records import arrays_in, count_rows, digests_of_rows, has_rows, hash_record
+from meshcut.data.seeding import Generators, mixed, seeded
 from meshcut.data.sources import Opened, Streamed, positive
 from meshcut.errors import BadInput
 from meshcut.nests import leaves_in
@@ -53,24 +53,35 @@ class Stream(Streamed):
                 f"A {type(data).__name__} cannot be split into {lanes} lanes. Give the Stream a function that takes a "
                 "lane and the number of lanes, and returns that part of the data."
             )
+        if not self._is_function and self.lanes > getattr(data, "num_shards", self.lanes):
+            raise BadInput(
+                f"The dataset has {data.num_shards} shards, which cannot make {lanes} lanes. Give fewer lanes, or "  # type: ignore[union-attr]
+                "save the data in more files."
+            )
         self.has_one_iterator = not (self._is_function or self.lanes > 1 or isinstance(data, list | tuple))
         self.has_one_iterator &= not (is_from_grain(data) or hasattr(data, "load_state_dict"))
+        self._first_state: bytes | None = None
+        """Where the data begins, if it is an iterator that can be set back, as Grain's can."""
+        if isinstance(data, Iterator) and hasattr(data, "set_state"):
+            save = open_plainly(data, None).save
+            self._first_state, self.has_one_iterator = save() if save else None, True
         super().__init__()
 
     def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
-        dataset = self._data(lane, self.lanes) if self._is_function else self._data
-        if not self._is_function and self.lanes > 1:
-            dataset = dataset.shard(self.lanes, lane)
-        if hasattr(dataset, "load_state_dict"):  # Such a dataset keeps the state of its iterator in itself.
-            dataset = copy.deepcopy(dataset)
-            if state:
-                dataset.load_state_dict(msgspec.msgpack.decode(state))
-        records: Any = iter(dataset)
-        if records is self._data:
+        if self._first_state:
+            return open_plainly(self._data, state or self._first_state)
+        if isinstance(self._data, Iterator) and iter(self._data) is self._data:
             raise BadInput("A Stream must be able to start over after a failure. Give it a dataset, not an iterator.")
-        if state and hasattr(records, "set_state"):
-            records.set_state(msgspec.msgpack.decode(state))
-        return Opened(records, _saver(dataset, records))
+        dataset = self._data
+        if self._is_function:
+            with seeded(mixed(seed, passes)):  # Every lane has to see the same shuffle of the files.
+                dataset = self._data(lane, self.lanes)
+        elif self.lanes > 1:
+            dataset = dataset.shard(self.lanes, lane)
+        dataset = for_pass(dataset, passes, seed, sets_epoch=not self.gives_batches)
+        if self.gives_batches:
+            return open_plainly(dataset, state)
+        return SeededPass(dataset, Generators.of_seed(mixed(seed, passes, lane)), state).opened()
 
     def hash_corpus(self) -> int:
         """Returns a hash of the records behind the stream, as far as they can be reached without iterating."""
@@ -128,24 +139,6 @@ class Stream(Streamed):
             return Reader(stages, Cursor(sources={name: Standing(None, whole.form, {0: place})}))
 
         return functools.cache(reader)
-
-
-def _saver(dataset: Any, records: Iterator[Any]) -> Callable[[], bytes] | None:
-    """Returns what saves a stream's own state. One that is more than plain data is of no use, since none is pickled."""
-    save = getattr(records, "get_state", None) or getattr(dataset, "state_dict", None)
-
-    def as_bytes() -> bytes:
-        with contextlib.suppress(TypeError, OverflowError, NotImplementedError):
-            return msgspec.msgpack.encode(save(), enc_hook=_plain_number) if save else b""
-        return b""
-
-    return as_bytes if save else None
-
-
-def _plain_number(value: Any) -> Any:
-    if isinstance(value, np.generic):
-        return value.item()
-    raise TypeError(f"A {type(value).__name__} is not plain data.")
 
 
 def _first_row(leaf: Any) -> np.ndarray:

@@ -1,0 +1,45 @@
+"""Prepares a Hugging Face `IterableDataset` for one pass. The user's own object is never changed."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import datasets
+from datasets import iterable_dataset as library
+
+from meshcut.data.seeding import mixed
+from meshcut.data.shuffle_buffer import with_resumable_buffers
+
+_CUTS = (library.SkipExamplesIterable, library.TakeExamplesIterable)
+_EPOCHS_APART = 1 << 40
+"""Another seed begins at an epoch below this, since the library takes nothing else that would change its shuffles."""
+
+
+def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int) -> datasets.IterableDataset:
+    """Returns a copy. If the user has shuffled the dataset, each pass and each seed gives it a new order."""
+    own = datasets.IterableDataset(
+        with_resumable_buffers(dataset._ex_iterable),
+        dataset.info,
+        dataset.split,
+        dataset._formatting,
+        dataset._distributed,
+        dataset._token_per_repo_id,
+    )
+    later = passes + (mixed(seed) % _EPOCHS_APART if seed else 0)
+    own.set_epoch(dataset.epoch + later * _may_be_reshuffled(dataset._ex_iterable))
+    return own
+
+
+def _may_be_reshuffled(root: Any) -> bool:
+    """`set_epoch` would also reorder the files of an unshuffled stream, and move records across a `skip` or `take`."""
+    cuts = [node for node in _nodes(root) if isinstance(node, _CUTS)]
+    return any(map(_is_random, _nodes(root))) and not any(_is_random(node) for cut in cuts for node in _nodes(cut))
+
+
+def _is_random(node: Any) -> bool:
+    return hasattr(node, "generator")
+
+
+def _nodes(node: Any) -> Iterator[Any]:
+    yield node
+    for child in [node.ex_iterable] if hasattr(node, "ex_iterable") else getattr(node, "ex_iterables", ()):
+        yield from _nodes(child)

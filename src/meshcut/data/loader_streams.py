@@ -1,0 +1,127 @@
+"""Reads a PyTorch `DataLoader` over an iterable dataset as a stream of examples, in the loader's own order.
+
+With workers, each iterates its own copy of the dataset and sees `get_worker_info`, and they give a batch each in turn.
+The stream's state has that of each worker at the start of a turn, and the number of examples since.
+"""
+
+import itertools
+import pickle
+import warnings
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+import torch
+from torch.utils import data as torch_data
+
+from meshcut.data.loaders import collated, own_collator
+from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream
+from meshcut.data.records import hash_record
+from meshcut.data.seeding import Generators, mixed
+from meshcut.data.sources import Opened, Streamed
+from meshcut.data.stacking import Records, stacked
+from meshcut.data.workers import become_worker
+
+
+class LoadedStream(Streamed):
+    """The examples of a DataLoader whose dataset can only be iterated. The next pass fills a short last batch.
+
+    If the loader has `batch_size=None` and `gives_batches`, each of its items is a batch.
+    """
+
+    gives_tensors = True
+
+    def __init__(self, loader: torch_data.DataLoader[Any], gives_batches: bool = False) -> None:
+        self._loader, self.batch_size = loader, loader.batch_size
+        self.gives_batches = gives_batches and not loader.batch_size
+        self.collator = own_collator(loader) if loader.batch_size else None
+        is_copied = loader.num_workers or hasattr(loader.dataset, "load_state_dict")
+        self.has_one_iterator = not is_copied
+        super().__init__()
+
+    def hash_records(self) -> int:
+        """The rest of the records are vouched for by the place."""
+        return hash_record([self.first()])
+
+    def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
+        loader = self._loader
+        own = loader.generator.initial_seed() if loader.generator else 0
+        dataset = for_pass(loader.dataset, passes, seed)
+        if not loader.num_workers:
+            return _open(loader, dataset, Generators.of_seed(mixed(own, seed, passes)), state)
+        states, skipped = msgspec.msgpack.decode(state) if state else ([b""] * loader.num_workers, 0)
+        pool = torch_data.DataLoader(
+            _InWorker(loader, dataset, states),
+            batch_size=None,
+            collate_fn=_as_it_is,
+            num_workers=loader.num_workers,
+            prefetch_factor=loader.prefetch_factor,
+            timeout=loader.timeout,
+            multiprocessing_context="fork",
+            generator=torch.Generator().manual_seed(mixed(own, seed, passes)),
+        )
+        turns = _Turns(states, skipped)
+        has_state = is_huggingface_stream(dataset) or hasattr(dataset, "state_dict")
+        return Opened(turns.examples(pool), turns.save if has_state else None)
+
+    def assemble(self, records: Records) -> Any:
+        if not self.batch_size:
+            return stacked(records)
+        return collated(self._loader.collate_fn, list(records.load(range(len(records)))), records.seed)
+
+
+def _open(loader: torch_data.DataLoader[Any], dataset: Any, generators: Generators, state: bytes | None) -> Opened:
+    group = loader.batch_size if loader.batch_size and loader.drop_last else 1
+    convert = None if loader.batch_size else loader.collate_fn
+    return SeededPass(dataset, generators, state, group, convert).opened()
+
+
+class _InWorker(torch_data.IterableDataset[tuple[int, bytes, bytes]]):
+    """Yields a worker's number, a batch's examples in one piece, and its state after them."""
+
+    def __init__(self, loader: torch_data.DataLoader[Any], dataset: Any, states: list[bytes]) -> None:
+        self._loader, self._dataset, self._states = loader, dataset, states
+
+    def __iter__(self) -> Iterator[tuple[int, bytes, bytes]]:
+        worker = torch_data.get_worker_info()
+        assert worker
+        become_worker(worker.id, worker.num_workers, worker.seed, self._dataset)
+        if self._loader.worker_init_fn:
+            self._loader.worker_init_fn(worker.id)
+        examples, save = _open(self._loader, self._dataset, Generators(), self._states[worker.id])
+        while batch := list(itertools.islice(examples, self._loader.batch_size or 1)):
+            yield worker.id, pickle.dumps(batch), save() if save else b""
+
+
+class _Turns:
+    """Follows the workers, which give a batch each in the order of their numbers until they have no more."""
+
+    def __init__(self, states: list[bytes], skipped: int) -> None:
+        self._latest = list(states)
+        self._at_turn, self._since = list(states), skipped
+
+    def save(self) -> bytes:
+        return msgspec.msgpack.encode([self._at_turn, self._since])
+
+    def examples(self, pool: torch_data.DataLoader[Any]) -> Iterator[Any]:
+        skipped, last = self._since, -1
+        with warnings.catch_warnings():  # JAX warns of every fork, and the workers are the user's own choice.
+            warnings.filterwarnings("ignore", r".*fork\(\)")
+            batches = iter(pool)
+        # If it were collected as part of a cycle, its queues would close first, and each worker would take 5 s to end.
+        weakref.finalize(self, _as_it_is, batches)
+        for worker, batch, state in batches:
+            if worker <= last:
+                self._at_turn, self._since = list(self._latest), skipped
+            last, self._latest[worker] = worker, state
+            for example in pickle.loads(batch):
+                if skipped:
+                    skipped -= 1
+                else:
+                    self._since += 1
+                    yield example
+
+
+def _as_it_is(item: Any) -> Any:
+    return item

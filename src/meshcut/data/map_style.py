@@ -1,0 +1,27 @@
+"""Reads a map-style dataset of PyTorch's or of Hugging Face's, whose examples may be augmented at random."""
+
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+from meshcut.data.examples import Examples
+from meshcut.data.seeding import generators_restored, mixed, seed_all
+
+
+class SeededExamples(Examples):
+    """The global generators are seeded for each example by its position, so a replay is the same."""
+
+    def records(self, positions: Sequence[int], seed: int) -> Sequence[Any]:
+        if positions and self.examples_a_pass and is_plain_table(self._dataset):
+            return list(self._dataset.__getitems__([self._index(position, seed) for position in positions]))
+        with generators_restored():
+            return super().records(positions, seed)
+
+    def _read(self, index: int, position: int, seed: int) -> Any:
+        seed_all(mixed(seed, position) if seed else position)
+        return super()._read(index, position, seed)
+
+
+def is_plain_table(dataset: Any) -> bool:
+    """Tells whether a dataset is a table of Hugging Face's that runs none of the user's code when it is read."""
+    return type(dataset) is getattr(sys.modules.get("datasets"), "Dataset", None) and dataset.format["type"] != "custom"

@@ -1,0 +1,158 @@
+"""Hugging Face's datasets come in the library's own order, and a late resume of a stream reads little."""
+
+import json
+import random
+
+import numpy as np
+import pytest
+
+from meshcut.data.feed import Feed
+from meshcut.data.for_jax import as_batch_function
+from meshcut.data.streams import Stream
+from meshcut.errors import BadInput
+from tests.support.feeds import Run, assert_equal
+
+datasets = pytest.importorskip("datasets")
+FILES, ROWS = 4, 300
+mapped = []
+
+
+def noted(example):
+    mapped.append(example["id"])
+    return example
+
+
+def generate(firsts):
+    return ({"id": first + row} for first in firsts for row in range(ROWS))
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("shards")
+    for number in range(FILES):
+        lines = (json.dumps(row) + "\n" for row in generate([number * ROWS]))
+        (folder / f"{number}.jsonl").write_text("".join(lines))
+    return folder
+
+
+@pytest.fixture(params=["files", "generator"])
+def load(request, folder):
+    """The library reads files as Arrow tables, and a generator record by record."""
+    if request.param == "generator":
+        firsts = list(range(0, FILES * ROWS, ROWS))
+        return lambda: datasets.IterableDataset.from_generator(generate, gen_kwargs={"firsts": firsts})
+    options = {"data_files": f"{folder}/*.jsonl", "cache_dir": f"{folder}/cache", "chunksize": 512}
+    return lambda: datasets.load_dataset("json", split="train", streaming=True, **options)
+
+
+def doubled(batch):
+    return {"id": [each + half for each in batch["id"] for half in (0, 10_000)]}
+
+
+def mixture(stream):
+    parts = [stream.shard(2, 0).shuffle(1, buffer_size=8), stream.shard(2, 1)]
+    return datasets.interleave_datasets(parts, [0.7, 0.3], seed=3, stopping_strategy="all_exhausted")
+
+
+PIPELINES = {
+    "plain": lambda stream: stream,
+    "filtered": lambda stream: stream.filter(lambda example: example["id"] % 3),
+    "batched map": lambda stream: stream.map(doubled, batched=True, batch_size=7),
+    "shuffled": lambda stream: stream.shuffle(0, buffer_size=16),
+    "shuffled twice": lambda stream: stream.shuffle(0, buffer_size=9).map(lambda x: x).shuffle(1, buffer_size=4),
+    "filtered and shuffled": lambda stream: stream.filter(lambda x: x["id"] % 3).shuffle(0, buffer_size=15),
+    "shuffled and skipped": lambda stream: stream.shuffle(0, buffer_size=16).skip(100),
+    "interleaved": mixture,
+    "formatted": lambda stream: stream.shuffle(0, buffer_size=16).with_format("numpy"),
+}
+
+
+def feed_of(make, **options):
+    return lambda: Feed(Stream(make(), **options), batch_size=8)
+
+
+@pytest.mark.parametrize("name", PIPELINES)
+def test_a_stream_resumes_exactly_and_without_reading_its_pass_again(load, name):
+    def make():
+        return PIPELINES[name](load()).map(noted)
+
+    wanted, run = [int(example["id"]) for example in make()], Run()
+    for steps in (3, 41, 77, 90):
+        run.train(feed_of(make), steps, faults=[steps - 1])
+    mapped.clear()
+    assert run.train(feed_of(make), 91).rows("id") == wanted[: 91 * 8]
+    assert len(mapped) < 300
+
+
+@pytest.mark.parametrize("name", ["shuffled", "interleaved"])
+def test_later_passes_have_a_new_order_and_resume_too(load, name):
+    build = feed_of(lambda: PIPELINES[name](load()))
+    count = len(list(PIPELINES[name](load())))
+    steps = count // 8 + 20
+    run = Run().train(build, count // 8).train(build, steps - 9).train(build, steps)
+    assert_equal(run.batches, Run().train(build, steps).batches)
+    assert run.rows("id")[:100] != run.rows("id")[count : count + 100]
+
+
+def test_only_a_shuffled_stream_follows_the_seed_and_a_split_of_one_stays_apart(load):
+    def ids(name, seed, steps=4):
+        return Run(seed).train(feed_of(lambda: PIPELINES[name](load())), steps).rows("id")
+
+    assert ids("plain", 0) == ids("plain", 1)
+    assert len({tuple(ids("shuffled", seed)) for seed in range(3)}) == 3
+    held_out = {example["id"] for example in load().shuffle(0, buffer_size=16).take(100)}
+    assert held_out.isdisjoint(ids("shuffled and skipped", 5, steps=160))
+
+
+def test_lanes_share_out_the_shards_and_the_users_dataset_is_not_changed(load):
+    stream = load().shuffle(0, buffer_size=16)
+    build = feed_of(lambda: stream, lanes=4)
+    run = Run(3).train(build, 70, machines=4).train(build, 150, machines=2)
+    assert sorted(run.rows("id")) == list(range(FILES * ROWS))
+    assert stream.epoch == 0
+    with pytest.raises(BadInput, match="4 shards"):
+        Stream(stream, lanes=8)
+
+
+def test_a_map_may_draw_from_the_global_generators(load):
+    build = feed_of(lambda: load().map(noted).map(lambda _: {"noise": random.random() + np.random.rand()}))
+    run = Run().train(build, 120)
+    mapped.clear()
+    run.train(build, 121)
+    assert len(mapped) < 900
+    assert_equal(run.batches, Run().train(build, 121).batches)
+
+
+def test_a_stream_in_a_data_loaders_workers_has_pytorchs_order_and_resumes(load):
+    torch = pytest.importorskip("torch")
+
+    def loader():
+        return torch.utils.data.DataLoader(load().shuffle(0, buffer_size=16), 8, num_workers=2)
+
+    def build():
+        return as_batch_function(loader())
+
+    wanted = [each for batch in loader() for each in batch["id"].tolist()]
+    assert Run().train(build, 31).train(build, 80, faults=[66]).rows("id") == wanted[:640]
+
+
+@pytest.mark.parametrize("format", [None, "numpy", "custom"])
+def test_a_table_is_read_by_index(format):
+    table = datasets.Dataset.from_dict({"id": range(20), "ids": [[at, at + 1] for at in range(20)]})
+    if format == "custom":
+        table = table.with_transform(lambda rows: rows | {"noise": np.random.rand(len(rows["id"]))})
+    else:
+        table = table.with_format(format)
+
+    def build():
+        return Feed(table.shuffle(seed=0), batch_size=8)
+
+    run = Run().train(build, 2, machines=4).train(build, 5, machines=2)
+    assert run.rows("ids") == 2 * [[at, at + 1] for at in map(int, np.random.default_rng(0).permutation(20))]
+    assert_equal(run.batches, Run().train(build, 5).batches)
+
+
+def test_a_dict_of_splits_is_refused():
+    splits = datasets.DatasetDict(train=datasets.Dataset.from_dict({"id": [1]}))
+    with pytest.raises(BadInput, match="one of its splits"):
+        Feed({"web": splits}, batch_size=1)

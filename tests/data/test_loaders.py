@@ -1,0 +1,281 @@
+"""A DataLoader gives PyTorch's own batches, and the same ones on any number of machines and after any resume."""
+
+import itertools
+import os
+import random
+from functools import partial
+
+import numpy as np
+import pytest
+
+from meshcut.data.adapters import source_of_batches
+from meshcut.data.feed import Feed
+from meshcut.data.for_jax import as_batch_function
+from meshcut.errors import BadInput, DataFault, MeshcutError
+from tests.support.feeds import Counted, Run, assert_equal
+
+torch = pytest.importorskip("torch")
+data = torch.utils.data
+COUNT = 22
+
+
+def seeded(seed):
+    return torch.Generator().manual_seed(seed)
+
+
+class Noisy(data.Dataset):
+    """Its examples are augmented by all three global generators."""
+
+    reads = 0
+
+    def __init__(self, count=COUNT):
+        self.count = count
+
+    def __len__(self):
+        return self.count
+
+    def __getitem__(self, index):
+        Noisy.reads += 1
+        return {"id": index, "noise": torch.tensor([random.random(), np.random.rand(), torch.rand(()).item()])}
+
+
+def masking(examples):
+    batch = data.default_collate(examples)
+    return batch | {"mask": torch.rand(len(examples)) < 0.5, "rank": batch["id"].argsort()}
+
+
+class Remembering(data.Sampler):
+    """Each pass depends on all those before it."""
+
+    def __init__(self):
+        self.order, self.generator = list(range(COUNT)), np.random.default_rng(3)
+
+    def __len__(self):
+        return COUNT
+
+    def __iter__(self):
+        self.generator.shuffle(self.order)
+        return iter(self.order)
+
+
+class ByEpoch(data.Sampler):
+    epoch = 0
+
+    def __len__(self):
+        return COUNT
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        return iter(random.Random(self.epoch).sample(range(COUNT), COUNT))
+
+
+class Endless(data.Sampler):
+    def __iter__(self):
+        while True:
+            yield from np.random.permutation(COUNT).tolist()
+
+
+class Buckets(data.Sampler):
+    """Each batch has only odd or only even examples, and each of those kinds ends with a short batch."""
+
+    def __iter__(self):
+        kinds = [random.sample(range(first, COUNT, 2), COUNT // 2) for first in (0, 1)]
+        return iter([kind[at : at + 4] for kind in kinds for at in range(0, len(kind), 4)])
+
+
+class Sharded(data.IterableDataset):
+    def __iter__(self):
+        worker = data.get_worker_info()
+        ids = list(range(worker.id, 3 * COUNT + 1, worker.num_workers) if worker else range(3 * COUNT + 1))
+        random.shuffle(ids)
+        return ({"id": each, "noise": torch.rand(2)} for each in ids)
+
+
+class WithState(Counted, data.IterableDataset):
+    pass
+
+
+LOADERS = {
+    "plain": lambda: data.DataLoader(Noisy(), 4),
+    "shuffled": lambda: data.DataLoader(Noisy(), 4, shuffle=True, drop_last=True),
+    "generator": lambda: data.DataLoader(Noisy(), 4, shuffle=True, generator=seeded(5), collate_fn=masking),
+    "weighted": lambda: data.DataLoader(Noisy(), 4, sampler=data.WeightedRandomSampler(range(COUNT), 13)),
+    "distributed": lambda: data.DataLoader(Noisy(), 4, sampler=data.DistributedSampler(Noisy(), 1, 0)),
+    "remembering": lambda: data.DataLoader(Noisy(), 4, sampler=Remembering(), drop_last=True),
+    "by epoch": lambda: data.DataLoader(Noisy(), 4, sampler=ByEpoch()),
+    "endless": lambda: data.DataLoader(Noisy(), 4, sampler=Endless()),
+    "buckets": lambda: data.DataLoader(Noisy(), batch_sampler=Buckets()),
+    "listed batches": lambda: data.DataLoader(Noisy(), batch_sampler=[[3, 1, 4, 5], [9, 2, 6, 8]]),
+    "subset": lambda: data.DataLoader(data.Subset(Noisy(), range(5, 20)), 4, shuffle=True),
+    "whole items": lambda: data.DataLoader([{"id": np.arange(4) + at} for at in range(7)], None, shuffle=True),
+    "iterable": lambda: data.DataLoader(Sharded(), 4, collate_fn=masking),
+    "iterable in workers": lambda: data.DataLoader(Sharded(), 4, num_workers=3, drop_last=True),
+    "state in workers": lambda: data.DataLoader(WithState([{"id": at} for at in range(99)]), 4, num_workers=2),
+}
+
+
+def job_of(loader):
+    return lambda: as_batch_function(loader())
+
+
+def ids_of(loader, steps, seed=0, **options):
+    return Run(seed).train(job_of(loader), steps, **options).rows("id")
+
+
+@pytest.mark.parametrize("name", LOADERS)
+def test_any_history_gives_the_batches_of_one_run(name):
+    build = job_of(LOADERS[name])
+    disturbed = Run(7).train(build, 3, machines=2).train(build, 33, machines=4, faults=[12, 28]).train(build, 40)
+    assert_equal(disturbed.batches, Run(7).train(build, 40).batches)
+
+
+@pytest.mark.parametrize("name", ["plain", "remembering", "by epoch", "distributed", "listed batches"])
+def test_the_order_is_that_of_pytorchs_loop_over_epochs(name):
+    loader, wanted = LOADERS[name](), []
+    for epoch in range(9):
+        getattr(loader.sampler, "set_epoch", int)(epoch)
+        wanted += [each for batch in loader for each in batch["id"].tolist()]
+    assert ids_of(LOADERS[name], 18) == wanted[:72]
+
+
+def test_a_seeded_generator_gives_pytorchs_first_epoch_and_is_not_advanced():
+    loader = LOADERS["generator"]()
+    ids = ids_of(lambda: loader, 11)
+    assert ids[:COUNT] == [each for batch in loader for each in batch["id"].tolist()] != ids[COUNT:]
+    assert sorted(ids[COUNT:]) == list(range(COUNT))
+
+
+@pytest.mark.parametrize("name", ["shuffled", "generator", "weighted", "distributed", "endless", "iterable"])
+def test_a_shuffle_follows_the_runs_seed(name):
+    assert len({tuple(ids_of(LOADERS[name], 4, seed)) for seed in range(3)}) == 3
+
+
+def test_whole_batches_of_a_batch_sampler_stay_whole_and_no_example_is_lost():
+    batches = np.reshape(ids_of(LOADERS["buckets"], 11), (-1, 4))
+    assert sorted(batches.flat) == sorted(2 * list(range(COUNT)))
+    assert sum(len(set(batch % 2)) == 1 for batch in batches) >= 8
+
+
+def test_workers_of_an_iterable_dataset_take_turns_as_in_pytorch():
+    class Parts(data.IterableDataset):
+        def __iter__(self):
+            worker = data.get_worker_info()
+            return ({"id": worker.dataset.first + at} for at in range(4 + 8 * worker.id))
+
+    def begin(number):
+        data.get_worker_info().dataset.first = 100 * number
+
+    loader = data.DataLoader(Parts(), 4, num_workers=2, worker_init_fn=begin)
+    assert ids_of(lambda: loader, 8) == 2 * [each for batch in loader for each in batch["id"].tolist()]
+
+
+@pytest.mark.parametrize("collate", [None, masking])
+def test_workers_change_no_bit(collate):
+    def build(workers):
+        return job_of(lambda: data.DataLoader(Noisy(), 4, shuffle=True, collate_fn=collate, num_workers=workers))
+
+    with_workers = Run(1).train(build(2), 13, machines=2, faults=[7])
+    assert_equal(with_workers.batches, Run(1).train(build(0), 13).batches)
+    assert len(np.unique(with_workers.rows("noise"))) == 13 * 4 * 3
+
+
+def test_a_dataset_is_read_in_its_workers_after_their_init():
+    class Opened(Noisy):
+        def __getitem__(self, index):
+            return {"id": index + self.offset, "is_apart": os.getpid() != parent}
+
+    def begin(number):
+        data.get_worker_info().dataset.offset = 100
+
+    parent = os.getpid()
+    run = Run().train(job_of(lambda: data.DataLoader(Opened(), 4, num_workers=2, worker_init_fn=begin)), 2)
+    assert run.rows("id") == list(range(100, 108)) and all(run.rows("is_apart"))
+
+
+def test_a_worker_that_dies_is_no_fault_of_the_data():
+    class Dying(Noisy):
+        def __getitem__(self, index):
+            return os._exit(1) if data.get_worker_info() else super().__getitem__(index)
+
+    with pytest.raises(MeshcutError, match="worker has died") as caught:
+        ids_of(lambda: data.DataLoader(Dying(), 4, num_workers=1), 1)
+    assert not isinstance(caught.value, DataFault)
+
+
+def test_a_late_batch_reads_only_its_own_rows():
+    batch = as_batch_function(data.DataLoader(Noisy(1000), 64, shuffle=True))(10**9)
+    Noisy.reads = 0
+    assert (batch["noise"][16:32].shape, batch["id"][16:32].shape, Noisy.reads) == ((16, 3), (16,), 16)
+
+
+def test_a_late_resume_of_an_iterable_goes_on_from_its_state():
+    build = job_of(lambda: data.DataLoader(WithState([{"id": at} for at in range(9999)]), 8))
+    run = Run().train(build, 500)
+    Counted.yielded = 0
+    assert run.train(build, 501).rows("id") == list(range(501 * 8))
+    assert Counted.yielded < 400
+
+
+@pytest.mark.parametrize("drop_last", [False, True])
+def test_another_batch_size_goes_on_with_the_next_example(drop_last):
+    def build(size):
+        return job_of(lambda: data.DataLoader(Noisy(26), size, shuffle=True, drop_last=drop_last))
+
+    run = Run().train(build(4), 3).train(build(2), 10, may_change=True)
+    assert sorted(run.rows("id")) == list(range(26))
+
+
+def test_another_generator_is_other_data():
+    def build(seed):
+        return job_of(lambda: data.DataLoader(Noisy(), 4, shuffle=True, generator=seeded(seed)))
+
+    with pytest.raises(BadInput, match="--place"):
+        Run().train(build(1), 3).train(build(2), 6, may_change=True)
+
+
+def test_loaders_are_mixed_in_a_feed():
+    def build():
+        loaders = {"a": data.DataLoader(Noisy(), 2, shuffle=True), "b": data.DataLoader(Noisy(5), 3, num_workers=2)}
+        return as_batch_function(Feed(loaders, weights={"a": 3, "b": 1}, batch_size=8))
+
+    assert_equal(Run().train(build, 4, machines=2).train(build, 9).batches, Run().train(build, 9).batches)
+
+
+def test_the_default_collator_keeps_the_order_of_a_dict_and_dtypes_that_are_not_lazy():
+    examples = [({"y": 1, "x": torch.ones(2)},)] * 4
+    assert list(source_of_batches(data.DataLoader(examples, 2))(0)[0]) == ["y", "x"]
+    batch = source_of_batches(data.DataLoader([(0.5, torch.ones(2, dtype=torch.int32))] * 4, 2))(0)
+    assert [each.dtype for each in batch] == [torch.float64, torch.int32]
+
+
+class OwnGenerator(Noisy):
+    generator = np.random.default_rng(0)
+
+    def __getitem__(self, index):
+        return {"id": self.generator.integers(1 << 30)}
+
+
+class Unseeded(data.Sampler):
+    def __iter__(self):
+        return iter(np.random.default_rng().permutation(COUNT))
+
+
+RAGGED = [{"id": torch.ones(1 + at // 6)} for at in range(COUNT)]
+REFUSED = {
+    "Pad": partial(data.DataLoader, RAGGED, 4),
+    "another example each time": partial(data.DataLoader, OwnGenerator(), 4),
+    "another order each time": partial(data.DataLoader, Noisy(), 4, sampler=Unseeded()),
+    "one of 2 parts": partial(data.DataLoader, Noisy(), 4, sampler=data.DistributedSampler(Noisy(), 2, 0)),
+    "is an iterator": partial(data.DataLoader, Noisy(), 4, sampler=itertools.count()),
+    "batches of 1 and of 3": partial(data.DataLoader, Noisy(), batch_sampler=[[0], [1, 2], [3, 4, 5]]),
+    "yields no batch": partial(data.DataLoader, Noisy(3), 4, drop_last=True),
+    "KeyError": partial(data.DataLoader, Noisy(), 4, collate_fn=lambda examples: examples[0]["label"]),
+}
+
+
+@pytest.mark.parametrize("cause", REFUSED)
+def test_a_fault_in_the_data_is_named(cause):
+    with pytest.raises(DataFault, match=cause):
+        ids_of(REFUSED[cause], 3)
