@@ -2,6 +2,7 @@
 
 import hashlib
 from collections import Counter
+from collections.abc import Container
 from dataclasses import dataclass, field
 from unittest import mock
 
@@ -43,9 +44,12 @@ class Tally:
             setattr(self, name, getattr(self, name) | value if isinstance(value, set) else getattr(self, name) + value)
 
 
-def search(mode: str, count: int, seed: int, shrink: bool = True) -> Tally:
-    """Checks `count` cases in the named mode, and raises for the first that fails."""
-    tally = Tally()
+def search(mode: str, count: int, seed: int, shrink: bool = True, only: Container[int] | None = None) -> Tally:
+    """Checks `count` cases in the named mode, and raises for the first that fails.
+
+    With `only`, it draws as many but checks just those with these numbers, so that several tests can share a seed.
+    """
+    tally, passed_over, has_failed = Tally(), 0, False
 
     @hypothesis.seed(seed)
     @hypothesis.settings(
@@ -58,7 +62,11 @@ def search(mode: str, count: int, seed: int, shrink: bool = True) -> Tally:
     )
     @hypothesis.given(cases_to_rewrite if mode.startswith("rewritten") else cases)
     def matches_one_device(case):
+        nonlocal passed_over, has_failed
         hypothesis.assume(case.outputs)
+        if only is not None and tally.passed + passed_over not in only and not has_failed:
+            passed_over += 1
+            return
         try:
             check(case, mode)
         except NoReference:
@@ -66,6 +74,9 @@ def search(mode: str, count: int, seed: int, shrink: bool = True) -> Tally:
             hypothesis.reject()
         except NothingToRewrite:
             hypothesis.reject()
+        except Exception:
+            has_failed = True  # Every case must be checked while Hypothesis shrinks this one.
+            raise
         with precision(case.has_64_bits):
             names = case.primitives()
         name = hashlib.sha256(f"{mode} {case.seed} {case!r}".encode()).digest()

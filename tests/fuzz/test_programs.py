@@ -16,6 +16,7 @@ from tests.fuzz.search import FEATURED, search
 from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
+CASES_IN_A_MODE, SHARES = 15, 3
 ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax", "rewritten_native")
 MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle", "update_row"}
 """No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
@@ -23,6 +24,8 @@ ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""
 ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward", "expert_block", "routed_dot", "routed_outer"}
 """The fuzzer of models draws kernels, attention and mixtures of experts. JAX has the first once Pallas is imported."""
+REWRITES_ONLY_IN_MODELS = {"FuseAttention", "DelaySlices", "LookUpByRow", "RouteExperts"}
+"""Random programs hold no attention, shifted or indexed loss, or mixture of experts. The fuzzer of models has them."""
 
 
 def test_every_rule_has_a_generator():
@@ -49,19 +52,21 @@ def test_generator(name):
     assert not missing, f"{name} never drew these"
 
 
+@pytest.mark.parametrize("share", range(SHARES))
 @pytest.mark.parametrize(
     "mode", [pytest.param(mode, marks=[pytest.mark.processes] * (mode in ON_WORKERS)) for mode in MODES]
 )
-def test_drawn_programs(mode):
-    assert search(mode, count=15, seed=0).passed == 15
+def test_drawn_programs(mode, share):
+    numbers = range(share, CASES_IN_A_MODE, SHARES)
+    assert search(mode, CASES_IN_A_MODE, seed=0, only=numbers).passed == len(numbers)
 
 
-def test_every_rewrite_is_drawn_on_a_mesh():
-    """Draws as the mode "rewritten_forced" does, and runs each case that has a rewrite which none before it had."""
-    missing = {each.__name__ for each in typing.get_args(Rewrite)} | MADE_BY_PIPELINES
-    missing.remove("FuseAttention")  # Random programs hold no attention. attention.py and models/ draw that.
-    missing -= {"DelaySlices", "LookUpByRow"}  # Nor a shifted or indexed loss, which models/ has.
-    missing.remove("RouteExperts")  # Nor any mixture of experts, which experts.py and models/ draw.
+@pytest.mark.parametrize(
+    "rewrite", [each.__name__ for each in typing.get_args(Rewrite) if each.__name__ not in REWRITES_ONLY_IN_MODELS]
+)
+def test_every_rewrite_is_drawn_on_a_mesh(rewrite):
+    """Draws as the mode "rewritten_forced" does, and runs the first cases with this rewrite and its operations."""
+    missing = {rewrite} | (MADE_BY_PIPELINES if rewrite == "PipelineStages" else set())
     for seed in range(MAX_DRAWS):
         rng = random.Random(seed)
         case = draw_case(rng, GENERATORS[rng.choice([name for name in FEATURED if name])])

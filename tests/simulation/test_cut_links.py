@@ -8,11 +8,12 @@ from tests.simulation.schedules import play_cut_seed, play_driven_seed
 from tests.simulation.test_planted_bugs import plant
 from tests.simulation.test_scripted_faults import Scripted, aborted_ranks, assert_goes_on, running
 
-SEEDS = 400
+SEEDS, SHARES = 400, 4
 
 
-def test_no_combination_of_faults_delays_the_abort():
-    for seed in range(SEEDS):
+@pytest.mark.parametrize("share", range(SHARES))
+def test_no_combination_of_faults_delays_the_abort(share):
+    for seed in range(share, SEEDS, SHARES):
         try:
             play_cut_seed(seed)
         except Exception as error:

@@ -6,6 +6,7 @@ python -m tests.support.phases clear                 # forgets the phases so far
 """
 
 import re
+import resource
 import shutil
 import subprocess
 import sys
@@ -22,7 +23,9 @@ def run(name: str, command: list[str]) -> int:
     print(f"Started {name}, which writes to {log}.", flush=True)
     with log.open("w") as output:
         code = subprocess.run(command, stdout=output, stderr=output).returncode
-    result = f"{name:<24} {'FAILED' if code else 'passed'} {time.monotonic() - started:5.0f} s\n"
+    seconds, usage = time.monotonic() - started, resource.getrusage(resource.RUSAGE_CHILDREN)
+    core_minutes = (usage.ru_utime + usage.ru_stime) / 60
+    result = f"{name:<24} {'FAILED' if code else 'passed'} {seconds:5.0f} s {core_minutes:6.1f} core-minutes\n"
     log.with_suffix(".result").write_text(result)
     print(log.read_text(errors="replace") + result, end="")
     return code
