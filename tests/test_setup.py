@@ -88,7 +88,7 @@ def test_a_failed_phase_hides_no_other_and_its_tests_are_named_at_the_end(tmp_pa
     ending = done.stdout[done.stdout.index("\n\noldest-") :]
     assert done.returncode != 0
     assert sorted(re.findall(r"^FAILED tests/test_it.py::(\w+)", ending, re.M)) == ["test_timed", "test_wrong"]
-    assert dict(re.findall(r"^(\S+) +(\w+) +\d+ s$", ending, re.M)) == {
+    assert dict(re.findall(r"^(\S+) +(\w+) +\d+ s +[\d.]+ core-minutes$", ending, re.M)) == {
         "ruff-check": "FAILED",
         "ruff-format": "FAILED",
         "oldest-processes": "FAILED",
