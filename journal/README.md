@@ -88,6 +88,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A lean module for GPUs](gpu-module.md)
 - [Workers on GPUs, and the doctor](gpu-workers.md)
 - [The first run on a GPU](first-gpu.md)
+- [The model's flops, and an honest utilisation](model-flops.md)
 
 ## Faults and recovery
 

@@ -26,7 +26,7 @@ import gpu_floors
 FLOPS_PER_S = 750e12
 MOST_REGRET = 1.05
 COLUMNS = (
-    "job | devices x GB | step, s | arithmetic, s | kernels, s | ratio | over rivals | peak, GB | "
+    "job | devices x GB | step, s | tokens/s a device | MFU | arithmetic, s | kernels, s | ratio | over rivals | peak, GB | "
     "first figures, s | certified, s"
 )
 
@@ -78,6 +78,11 @@ def step_text(plan: Figures) -> str:
 def row(name: str, default: Figures, *rivals: Figures) -> str:
     case = JOBS[name]
     cells = [name + " (held out)" * case.is_held_out, f"{case.devices:,} x {case.memory_gb}", step_text(default)]
+    if default["fits"]:
+        tokens_per_s = case.config.batch * case.config.length / case.devices / default["predicted_step_s"]
+        cells += [f"{tokens_per_s:,.0f}", f"{default['predicted_mfu']:.1%}"]
+    else:
+        cells += ["", ""]
     cells += [f"{arithmetic_s(name):.2f}", f"{default['kernels_s']:.2f}" if "kernels_s" in default else ""]
     if default["fits"]:
         cells += [f"{default['predicted_step_s'] / arithmetic_s(name):.2f}"]

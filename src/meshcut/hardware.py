@@ -27,6 +27,10 @@ ACCELERATOR_WORK = WorkCosts(factorization=100, butterfly=100, comparison=2000, 
 """Matrix units make a matmul's flop far cheaper than any other work, compared with a CPU. Fused attention takes each
 block of its scores through memory (journal/bugs/k06_cudnn_rounds_plain_attention.md)."""
 
+_PEAKS = {"v100": 125e12, "a100": 312e12, "h100": 989e12, "h200": 989e12, "b200": 2250e12}
+_PEAKS |= {"tpu-v4": 275e12, "tpu-v6e": 918e12}
+"""Each data sheet's rate for dense matmuls in 16 bits. Other trainers give their MFU against the same."""
+
 
 def _gpu_cluster(name: str, gpu: Gpu, gib: int, flops_per_s: float, nvlink: float, network: float) -> Target:
     """Returns machines with eight GPUs each, joined by NVLink inside a machine and by InfiniBand between machines."""
@@ -38,17 +42,17 @@ def _gpu_cluster(name: str, gpu: Gpu, gib: int, flops_per_s: float, nvlink: floa
         memory_bytes_per_s=0.8 * gpu.peak_memory_bytes_per_s,
         work_costs=ACCELERATOR_WORK,
         exposed_fraction=EXPOSED_FRACTION,
-        accelerator=Accelerator(name, gib * GIB, GPU_RESERVE_BYTES, gpu=gpu),
+        accelerator=Accelerator(name, gib * GIB, GPU_RESERVE_BYTES, gpu=gpu, peak_flops_per_s=_PEAKS[name]),
     )
 
 
 TARGETS = {
     "cpu": Target(),
-    # The SXM2 card with 32 GB, in a DGX-1: 125 TFLOP/s, 150 GB/s of NVLink each way, and 4 x 100 Gbit/s a machine.
+    # The SXM2 card with 32 GB, in a DGX-1: 150 GB/s of NVLink each way and 4 x 100 Gbit/s a machine.
     "v100": _gpu_cluster(
         "v100", Gpu("Tesla V100-SXM2-32GB", (7, 0), 80, 64, 1.53, 96 * KIB, 6 * MIB, 900e9, 6), 32, 75e12, 110e9, 5.5e9
     ),
-    # The SXM4 card with 80 GB, in a DGX A100: 312 TFLOP/s, 300 GB/s of NVLink each way, and 200 Gbit/s a GPU.
+    # The SXM4 card with 80 GB, in a DGX A100: 300 GB/s of NVLink each way and 200 Gbit/s a GPU.
     "a100": _gpu_cluster(
         "a100",
         Gpu("NVIDIA A100-SXM4-80GB", (8, 0), 108, 64, 1.41, 164 * KIB, 40 * MIB, 2039e9, 12),
@@ -57,7 +61,7 @@ TARGETS = {
         230e9,
         22e9,
     ),
-    # The SXM5 card, in a DGX H100: 989 TFLOP/s, 450 GB/s of NVLink each way, and 400 Gbit/s a GPU.
+    # The SXM5 card, in a DGX H100: 450 GB/s of NVLink each way and 400 Gbit/s a GPU.
     "h100": _gpu_cluster(
         "h100",
         Gpu("NVIDIA H100 80GB HBM3", (9, 0), 132, 128, 1.98, 228 * KIB, 50 * MIB, 3350e9, 18),
@@ -70,7 +74,7 @@ TARGETS = {
     "h200": _gpu_cluster(
         "h200", Gpu("NVIDIA H200", (9, 0), 132, 128, 1.98, 228 * KIB, 50 * MIB, 4800e9, 18), 139, 600e12, 350e9, 45e9
     ),
-    # The SXM6 card, in a DGX B200: 2,250 TFLOP/s, 900 GB/s of NVLink each way, and 400 Gbit/s a GPU.
+    # The SXM6 card, in a DGX B200: 900 GB/s of NVLink each way and 400 Gbit/s a GPU.
     "b200": _gpu_cluster(
         "b200",
         Gpu("NVIDIA B200", (10, 0), 148, 128, 1.965, 228 * KIB, 126 * MIB, 7700e9, 18),
@@ -79,7 +83,7 @@ TARGETS = {
         700e9,
         45e9,
     ),
-    # 275 TFLOP/s and 1,200 GB/s of memory. A slice is a three-dimensional torus, of up to 4,096 chips.
+    # 1,200 GB/s of memory. A slice is a three-dimensional torus, of up to 4,096 chips.
     # By default its compiler overlaps no gathers or sums with arithmetic.
     "tpu-v4": Target(
         devices_per_machine=4096,
@@ -88,9 +92,11 @@ TARGETS = {
         flops_per_s=165e12,
         memory_bytes_per_s=960e9,
         work_costs=ACCELERATOR_WORK,
-        accelerator=Accelerator("tpu-v4", 32 * GIB, 1280 * MIB, tpu=Tpu("v4", 3, 4, "megacore")),
+        accelerator=Accelerator(
+            "tpu-v4", 32 * GIB, 1280 * MIB, tpu=Tpu("v4", 3, 4, "megacore"), peak_flops_per_s=_PEAKS["tpu-v4"]
+        ),
     ),
-    # 918 TFLOP/s and 1,600 GB/s of memory. A slice is a two-dimensional torus, of up to 256 chips.
+    # 1,600 GB/s of memory. A slice is a two-dimensional torus, of up to 256 chips.
     "tpu-v6e": Target(
         devices_per_machine=256,
         inside=Link(80e9, 5e-6),
@@ -99,7 +105,9 @@ TARGETS = {
         memory_bytes_per_s=1280e9,
         work_costs=ACCELERATOR_WORK,
         exposed_fraction=EXPOSED_FRACTION,
-        accelerator=Accelerator("tpu-v6e", 32 * GIB, 800 * MIB, tpu=Tpu("v6e", 2, 16, "default")),
+        accelerator=Accelerator(
+            "tpu-v6e", 32 * GIB, 800 * MIB, tpu=Tpu("v6e", 2, 16, "default"), peak_flops_per_s=_PEAKS["tpu-v6e"]
+        ),
     ),
 }
 

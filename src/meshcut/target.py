@@ -6,7 +6,7 @@ of the compiler and is stored with every plan, because the same inputs must alwa
 
 import enum
 import re
-from dataclasses import astuple, dataclass
+from dataclasses import astuple, dataclass, field
 from typing import NamedTuple
 
 from meshcut.sharding.mesh import Mesh, SubAxes, block_index, ceil_div, num_shards, prime_factors
@@ -156,6 +156,8 @@ class Accelerator:
     """The part of the memory that the driver and the collectives library take, and that XLA therefore cannot use."""
     gpu: Gpu | None = None
     tpu: Tpu | None = None
+    peak_flops_per_s: float = field(default=0.0, compare=False)
+    """The vendor's figure for dense 16-bit matmuls, or 0 if it is not known. Reports use it, and it changes no plan."""
 
     def __post_init__(self) -> None:
         if (self.gpu is None) == (self.tpu is None):
@@ -214,6 +216,15 @@ class Target:
         if self.accelerator is None:
             return "cpu"
         return "cuda" if self.accelerator.gpu else "tpu"
+
+    @property
+    def peak_flops_per_s(self) -> float | None:
+        """The rate that utilisation is measured against. A core has no vendor's figure, so its sustained rate serves.
+
+        It is None for an accelerator whose description has no peak, or one below the rate that it is said to sustain.
+        """
+        peak = self.accelerator.peak_flops_per_s if self.accelerator else self.flops_per_s
+        return peak if peak >= self.flops_per_s else None
 
     @staticmethod
     def for_machines(devices_per_machine: int) -> "Target":

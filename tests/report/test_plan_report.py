@@ -13,6 +13,12 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.compiler.variant import Variant
+from meshcut.frontend.trace import trace_function
+from meshcut.hardware import ACCELERATOR_WORK, TARGETS
+from meshcut.passes import FuseAttention
+from meshcut.report.plan_time import predicted_mfu, time_spent, why_slow
+from meshcut.sharding import Mesh
 from meshcut.spmd.timeline import Lane
 
 MESH = {"data": 8, "model": 4}
@@ -170,3 +176,18 @@ def test_the_summary_accounts_for_the_bytes_with_which_devices_agree_on_a_decisi
     plan = meshcut.jit(maybe, {"d": 2}, (P("d"), P()), P("d")).plan(np.ones(1 << 16, np.float32), np.int32(1))
     assert sum(each.sent_bytes for each in plan.transfers) == plan.sent_bytes
     assert any("agree" in each.kind for each in plan.transfers) and plan.text()
+
+
+def test_slow_attention_on_a_gpu_is_lost_time_and_the_utilisation_is_of_the_peak():
+    def attend(q, k, v):
+        return jax.nn.dot_product_attention(q, k, v, is_causal=True)
+
+    shapes = [jax.ShapeDtypeStruct((8, 8192, 32, 128), jnp.bfloat16)] * 3
+    traced = trace_function(attend, shapes, mesh={"data": 8}, in_shardings=P("data"), out_shardings=P("data"))
+    variant = Variant.as_written(traced, Mesh.of({"data": 8}), TARGETS["h100"]).then(FuseAttention())
+    function = variant.candidate(None).lower()
+    spent, flops = time_spent(function), 4 * 8192 * 8193 / 2 * 32 * 128
+    assert spent.useful_s == pytest.approx(flops / 600e12, 0.01)
+    assert spent.useful_s + spent.overhead_s == pytest.approx(ACCELERATOR_WORK.attention * flops / 600e12, 0.01)
+    assert predicted_mfu(function) == pytest.approx(flops / 989e12 / sum(spent), 0.01)
+    assert re.search(r"slow kernels.* at test_plan_report.py:\d+", why_slow(function, spent)[0])

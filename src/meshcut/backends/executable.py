@@ -190,8 +190,19 @@ class Bundle(msgspec.Struct, frozen=True):
     """The hash of the per-device `evaluate`. The other hashes leave it out, because a resumed run may change it."""
     effects: dict[str, tuple[Effect, ...]] = {}
     """The prints and checks of each function that has any. Their arrays follow the function's metrics."""
-    arithmetic_s: float = 0.0
-    """The part of `predicted_step_s` that is the step's useful arithmetic."""
+    model_flops: float = 0.0
+    """What the model needs for one step, on all devices together (compiler/model_flops)."""
+
+    @property
+    def at_peak_s(self) -> float | None:
+        """The time of the model's flops at the devices' peak rate. A step's utilisation is this over its time."""
+        peak = self.target.peak_flops_per_s
+        return self.model_flops / (self.mesh.size * peak) if peak else None
+
+    @property
+    def predicted_mfu(self) -> float | None:
+        """The predicted utilisation, or None if the devices' peak is not known."""
+        return self.at_peak_s and self.at_peak_s / self.predicted_step_s
 
     @property
     def has_stand_ins(self) -> bool:
@@ -207,7 +218,8 @@ class Bundle(msgspec.Struct, frozen=True):
     def figures(self) -> dict[str, object]:
         """The fields that `--json` prints for a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
-        figures = {name: getattr(self, name) for name in (*names, "machine_sent_bytes", "optimality_gap")}
+        more = ("machine_sent_bytes", "optimality_gap", "model_flops", "predicted_mfu")
+        figures = {name: getattr(self, name) for name in (*names, *more)}
         return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
 
     @property

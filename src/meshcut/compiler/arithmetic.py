@@ -1,8 +1,11 @@
-"""Counts the arithmetic that a step needs. Its share of the step is the utilisation, predicted or measured."""
+"""Times a plan's arithmetic: what the model needs, what the kernels make of that, and what is repeated."""
 
+from collections import defaultdict
 from collections.abc import Hashable
 from itertools import takewhile
+from typing import NamedTuple
 
+from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.ir import Barrier, Cond, Op, Region
 from meshcut.ir.control_flow import trips_of
@@ -10,34 +13,65 @@ from meshcut.ir.fingerprint import signature
 from meshcut.passes import FuseAttention, MergeRowSlices, Reroll, RouteExperts
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.rules import rule_for
+from meshcut.rules.routing.grouping import HEADROOM
+from meshcut.rules.routing.operation import ROUTED
 from meshcut.spmd.timeline import Lane
 from meshcut.target import Target, Work
 
 
-def arithmetic_s(function: PlannedFunction) -> tuple[float, float]:
-    """Returns a device's even share of the time for the arithmetic: done once, and with all that the plan repeats."""
+class Arithmetic(NamedTuple):
+    """One device's even share of the time for a step's arithmetic. Each figure includes the one before it."""
+
+    useful_s: float
+    """The model's flops, at the rate that the target sustains in matmuls."""
+    once_s: float
+    """All arithmetic done once, at the speed of the kernels that the plan runs."""
+    planned_s: float
+    """With all that checkpoints and rewrites repeat."""
+    slowest_line: str
+    """The line of code that adds most to `useful_s` in `once_s`."""
+
+
+def arithmetic(function: PlannedFunction) -> Arithmetic:
+    """Returns the times for one call."""
     timeline, target, devices = function.timeline, function.target, function.problem.mesh.size
-    # Rerolling changes no arithmetic, and leaves far fewer operations to count. Fusing drops what is masked.
+    # Rerolling changes no arithmetic, and leaves far fewer operations to count. The other rewrites choose kernels.
     first = (Reroll, MergeRowSlices, FuseAttention, RouteExperts)
     rerolls = len(list(takewhile(lambda each: isinstance(each, first), function.rewrites)))
     written = (*function.earlier_graphs, function.problem.graph)[rerolls] if rerolls else function.function.graph
-    checkpointed = find_recomputations(written) if any(isinstance(op, Barrier) for op in written.walk()) else []
-    checkpointed_s = sum(target.seconds(each.work) * each.copies * each.trips for each in checkpointed)
-    busy_s = timeline.busy_s(Lane.ARITHMETIC)
-    planned_s = min(_arithmetic_s(function.problem.graph, target, {}) / devices, busy_s)
-    useful_s = min(max(_arithmetic_s(written, target, {}) - checkpointed_s, 0) / devices, planned_s)
-    return useful_s, planned_s
+
+    lines = _seconds_by_line(written, target, {})
+    for each in find_recomputations(written) if any(isinstance(op, Barrier) for op in written.walk()) else []:
+        lines[str(each.repeat.op.source)] -= _seconds(each.repeat.op, each.work, target) * each.copies * each.trips
+    once_s = sum(lines.values())
+    needed = [(source, target.seconds(work)) for source, work in model_flops(function.function.graph).works]
+    for source, seconds in needed:
+        lines[str(source)] -= seconds
+
+    planned_s = sum(_seconds_by_line(function.problem.graph, target, {}).values()) / devices
+    planned_s = min(planned_s, timeline.busy_s(Lane.ARITHMETIC))
+    useful_s = min(sum(seconds for _, seconds in needed) / devices, planned_s)
+    once_s = min(max(once_s / devices, useful_s), planned_s)
+    return Arithmetic(useful_s, once_s, planned_s, max(lines, key=lines.__getitem__, default=""))
 
 
-def _arithmetic_s(region: Region, target: Target, known: dict[Hashable, float]) -> float:
+def _seconds(op: Op, work: Work, target: Target) -> float:
+    """Returns an operation's time. A routed matmul will run in tiles, whose spare rows cost time too."""
+    return target.seconds(work) * (HEADROOM if op.name in ROUTED else 1)
+
+
+def _seconds_by_line(region: Region, target: Target, known: dict[Hashable, float]) -> defaultdict[str, float]:
     """Returns the time that one device would take for all of it. As on the timeline, the costliest branch counts."""
-
-    def seconds(op: Op) -> float:
+    lines = defaultdict[str, float](float)
+    for op in region.ops:
         if op.primitive is None:
-            inner = [_arithmetic_s(each, target, known) for each in op.regions]
-            return max(inner) if isinstance(op, Cond) else trips_of(op) * sum(inner)
+            inner = [_seconds_by_line(each, target, known) for each in op.regions]
+            counted = [max(inner, key=lambda branch: sum(branch.values()))] if isinstance(op, Cond) else inner
+            for line, seconds in (item for each in counted for item in each.items()):
+                lines[line] += trips_of(op) * seconds
+            continue
         if (key := signature(op)) not in known:
-            known[key] = target.seconds(rule.work if (rule := rule_for(op)) else Work())
-        return known[key]
-
-    return sum(map(seconds, region.ops))
+            known[key] = _seconds(op, rule.work if (rule := rule_for(op)) else Work(), target)
+        if known[key]:
+            lines[str(op.source)] += known[key]
+    return lines

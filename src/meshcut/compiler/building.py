@@ -12,9 +12,9 @@ from meshcut.backends.executable import EFFECTS, Bundle, Executable, Leaf, crowd
 from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
-from meshcut.compiler.arithmetic import arithmetic_s
 from meshcut.compiler.auxiliary import plan_auxiliary
 from meshcut.compiler.frontier import FIRST_BUDGET
+from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
@@ -127,7 +127,7 @@ class Builder:
         mesh, target = main.problem.mesh, main.target
         sent = traffic(main.program, target, skips_idle=self.engine == "native")
         rewrites = tuple(main.describe_rewrites())
-        useful_s, _ = arithmetic_s(main)
+        flops = model_flops(main.function.graph).total
         executables = {name: future.result() for name, future in building.items()}
         counted = executables[main_name(planned)]
         bounds = memory_figures(self.backend, executables, mesh, target, self.cap_bytes)
@@ -147,7 +147,7 @@ class Builder:
             machine_sent_bytes=(sent if counted.sent_bytes is None else counted).machine_sent_bytes,
             collectives=sent.collectives,
             predicted_step_s=main.timeline.seconds,
-            arithmetic_s=useful_s,
+            model_flops=flops,
             optimality_gap=main.optimality_gap,
             rewrites=rewrites,
             has_stages=any(isinstance(each, PipelineStages) for each in main.rewrites),

@@ -137,6 +137,7 @@ class Charts(abc.ABC):
             "step_seconds": step_s,
             "examples_per_second": run.usage.examples_per_s(step_s),
             "tokens_per_second": run.usage.tokens_per_s(step_s),
+            "tokens_per_device_second": run.usage.tokens_per_device_s(step_s),
             "utilization": run.usage.utilization(step_s),
             "memory_bytes": run.usage.memory_bytes,
             "machines": run.usage.machines,

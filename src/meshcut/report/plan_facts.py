@@ -23,6 +23,8 @@ class PlanFacts:
         self.mesh = compiled.bundle.mesh.sizes
         self.plan_hash = compiled.bundle.plan_hash
         self.predicted_step_s = compiled.bundle.predicted_step_s
+        self.model_flops = compiled.bundle.model_flops
+        self.predicted_mfu = compiled.bundle.predicted_mfu
         self.peak_bytes = compiled.worst("peak_bytes")
         self.process_bytes = compiled.worst("process_bytes")
         self.sent_bytes = compiled.worst("sent_bytes")
@@ -37,7 +39,7 @@ class PlanFacts:
 
     @cached_property
     def time_spent(self) -> plan_time.TimeSpent:
-        """The predicted step, divided into useful and repeated arithmetic, memory traffic, and waiting."""
+        """The predicted step, divided into the model's own flops and the four ways in which time is lost."""
         return plan_time.time_spent(self.compiled.main)
 
     @cached_property

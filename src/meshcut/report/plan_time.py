@@ -6,52 +6,60 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.compiler.arithmetic import arithmetic_s
+from meshcut.compiler.arithmetic import arithmetic
+from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.ir import Source
 from meshcut.passes import Microbatch
+from meshcut.report.progress import describe_rate, describe_share
 from meshcut.spmd import Instruction, Reshard
 from meshcut.spmd.timeline import Lane, Timeline
 from meshcut.target import Target
 
 FAR = 2
-"""A report says why a step takes more than this multiple of its arithmetic."""
+"""A report says why a step takes more than this multiple of its floor."""
 
 
 class TimeSpent(NamedTuple):
     """One device's step, in parts that add up to it."""
 
     useful_s: float
-    """The arithmetic that the step needs, done once and shared evenly."""
+    """The floor: the model's own flops, shared evenly, at the rate that the target sustains in matmuls."""
     repeated_s: float
     """The arithmetic that checkpoints and rewrites add."""
     memory_s: float
     waiting_s: float
+    overhead_s: float
+    """What slow kernels add to the model's flops, and other arithmetic, such as masked scores and sorts."""
 
     @property
     def utilization(self) -> float:
-        """The fraction of the step that useful arithmetic takes. It is the MFU, but against the sustained rate."""
+        """The floor's share of the step. A plan's `predicted_mfu` is lower, since it is against the vendor's peak."""
         return self.useful_s / sum(self) if any(self) else 0.0
 
-    def describe(self, target: Target) -> str:
-        """Returns the sentence that opens every report."""
+    def describe(self, target: Target, mfu: float | None, tokens_per_device: float | None = None) -> str:
+        """Returns the sentences that open every report."""
         devices = f"{target.accelerator.name} devices" if target.accelerator else "CPU cores"
         opening = f"A step should take {describe_seconds(sum(self))} on {devices}"
         if not self.useful_s:
-            return f"{opening}. It has no matmuls or other heavy arithmetic."
-        return (
-            f"{opening}, at {self.utilization:.0%} of the rate that they sustain in matmuls: "
-            f"{1 / self.utilization:,.1f} times the floor of {describe_seconds(self.useful_s)} for its arithmetic."
-        )
+            return f"{opening}. It has no matmuls or convolutions."
+        if mfu:
+            peak = "peak" if target.accelerator else "assumed rate"
+            opening += f", at {describe_share(mfu)} of their {peak} (MFU)"
+        if tokens_per_device:
+            opening += f", which is {describe_rate(tokens_per_device / sum(self))} tokens/s for each"
+        floor = f"the floor of {describe_seconds(self.useful_s)} for the model's flops"
+        return f"{opening}. That is {1 / self.utilization:,.1f} times {floor}."
 
     @property
     def rows(self) -> list[tuple[str, float]]:
         """The parts that take any time, in the words that reports use and longest first."""
         names = (
-            "the model's arithmetic",
+            "the model's flops",
             "arithmetic that is recomputed, or done in idle stages",
             "reading and writing memory, starting kernels, and uneven splits",
             "communication that arithmetic does not hide",
+            "slow kernels, and arithmetic beyond the model's flops",
         )
         parts = [(name, seconds) for name, seconds in zip(names, self, strict=True) if seconds > 1e-6 * sum(self)]
         return sorted(parts, key=lambda part: -part[1])
@@ -59,13 +67,21 @@ class TimeSpent(NamedTuple):
 
 def time_spent(function: PlannedFunction) -> TimeSpent:
     """Divides the predicted time of one call."""
-    timeline, (useful_s, planned_s) = function.timeline, arithmetic_s(function)
+    timeline, (useful_s, once_s, planned_s, _) = function.timeline, arithmetic(function)
     busy_s = timeline.busy_s(Lane.ARITHMETIC)
-    return TimeSpent(useful_s, planned_s - useful_s, busy_s - planned_s, max(timeline.seconds - busy_s, 0))
+    waiting_s = max(timeline.seconds - busy_s, 0)
+    return TimeSpent(useful_s, planned_s - once_s, busy_s - planned_s, waiting_s, once_s - useful_s)
+
+
+def predicted_mfu(function: PlannedFunction) -> float | None:
+    """Returns the utilisation of a function that has not been built yet, or None if the peak is not known."""
+    peak, devices = function.target.peak_flops_per_s, function.problem.mesh.size
+    flops = model_flops(function.function.graph).total
+    return flops / (peak * devices * function.timeline.seconds) if peak and flops else None
 
 
 def why_slow(function: PlannedFunction, spent: TimeSpent) -> list[str]:
-    """Returns a sentence for each large part of a step that is far above its arithmetic, with what would shrink it."""
+    """Returns a sentence for each large part of a step that is far above its floor, with what would shrink it."""
     if not 0 < FAR * spent.useful_s < sum(spent):
         return []
     target, intervals = function.target, function.timeline.intervals
@@ -83,6 +99,7 @@ def why_slow(function: PlannedFunction, spent: TimeSpent) -> list[str]:
         "arithmetic that is recomputed, or done in idle stages. More memory would leave less of it.",
         f"reading and writing memory, and uneven splits, most of all at {busiest[0]}.",
         f"waiting for communication, most of all at {busiest[1]}. {remedy}",
+        f"slow kernels, and arithmetic beyond the model's flops, most of all at {arithmetic(function).slowest_line}.",
     )
     parts = sorted(zip(spent[1:], reasons, strict=True), reverse=True)
     return [f"Of the rest, {describe_seconds(seconds)} is {why}" for seconds, why in parts if 2 * seconds > parts[0][0]]

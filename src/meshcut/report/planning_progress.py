@@ -46,11 +46,11 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
             say_now(f"Planning, {elapsed_s:.0f} s so far: {stage}")
 
     def say_estimate(planned: "PlannedFunction", cap_bytes: int | None) -> None:
-        from meshcut.report.plan_time import time_spent  # This imports JAX, which `train` puts off.
+        from meshcut.report.plan_time import predicted_mfu, time_spent  # This imports JAX, which `train` puts off.
 
         if planned.target.accelerator and planned.estimated_bytes:  # A stored plan has no estimate.
             size = describe_bytes(planned.estimated_bytes)
-            speed = time_spent(planned).describe(planned.target)
+            speed = time_spent(planned).describe(planned.target, predicted_mfu(planned))
             say_now(f"Estimate: {speed} A device should hold about {size}, which XLA is now checking.")
 
     loggers = [logging.getLogger(f"meshcut.{package}") for package in ("job", "frontend", "compiler")]

@@ -113,13 +113,25 @@ def describe_metrics(metrics: dict[str, float], most: int | None = None) -> str:
 
 def describe_throughput(usage: Usage, step_s: float | None) -> list[str]:
     """Returns the tokens and the examples a second, as far as they are known."""
-    rates = {"tokens": usage.tokens_per_s(step_s), "examples": usage.examples_per_s(step_s)}
-    return [f"{rate:,.{0 if rate >= 100 else 1}f} {what}/s" for what, rate in rates.items() if rate]
+    tokens, each, examples = usage.tokens_per_s(step_s), usage.tokens_per_device_s(step_s), usage.examples_per_s(step_s)
+    share = f" ({describe_rate(each)} a device)" if each and each != tokens else ""
+    parts = [f"{describe_rate(tokens)} tokens/s{share}"] if tokens else []
+    return parts + ([f"{describe_rate(examples)} examples/s"] if examples else [])
+
+
+def describe_rate(rate: float) -> str:
+    """Returns a number such as "143,104" or "2.5"."""
+    return f"{rate:,.{0 if rate >= 100 else 1}f}"
+
+
+def describe_share(share: float) -> str:
+    """Returns a percentage such as "41%" or "2.4%"."""
+    return f"{share:.{0 if share >= 0.1 else 1}%}"
 
 
 def describe_utilization(share: float) -> str:
     """Returns a phrase such as "utilisation 41%"."""
-    return f"utilisation {share:.{0 if share >= 0.1 else 1}%}"
+    return f"utilisation {describe_share(share)}"
 
 
 def usage_figures(run: RunMetrics) -> list[str]:

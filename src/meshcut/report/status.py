@@ -42,6 +42,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     usage: Usage
     """The latest `usage` event: the step's size, the workers' memory and the machines."""
     tokens_per_s: float | None
+    tokens_per_device_s: float | None
     utilization: float | None
     machines: dict[str, list[int]]
     """The ranks that were last started on each machine."""
@@ -102,6 +103,7 @@ def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunS
         median_step_s=step_s,
         usage=history.usage,
         tokens_per_s=history.usage.tokens_per_s(step_s),
+        tokens_per_device_s=history.usage.tokens_per_device_s(step_s),
         utilization=history.usage.utilization(step_s),
         machines=history.ranks_by_host(),
         steps_per_hour=steps_per_s * 3600 if steps_per_s else None,

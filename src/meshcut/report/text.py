@@ -7,6 +7,7 @@ from typing import Any
 from meshcut.report import plan_summary
 from meshcut.report.plan_facts import PlanFacts
 from meshcut.report.plan_time import describe_seconds, why_slow
+from meshcut.runtime.telemetry.usage import count_tokens
 from meshcut.units import describe_bytes
 
 ROWS = 5
@@ -15,7 +16,10 @@ BAR_WIDTH = 24
 
 def speed(plan: PlanFacts) -> list[str]:
     """Returns the predicted step over the arithmetic's floor, and if it is far above that, the reasons."""
-    return [plan.time_spent.describe(plan.compiled.bundle.target), *why_slow(plan.compiled.main, plan.time_spent)]
+    bundle, spent = plan.compiled.bundle, plan.time_spent
+    tokens = count_tokens(bundle.batch) if "step" in bundle.functions else None
+    each = tokens and tokens / bundle.mesh.size
+    return [spent.describe(bundle.target, bundle.predicted_mfu, each), *why_slow(plan.compiled.main, spent)]
 
 
 def headline(plan: PlanFacts) -> str:

@@ -7,6 +7,7 @@ import math
 from typing import Any
 
 import jax
+import numpy as np
 
 from meshcut.ir import Op, Value
 from meshcut.rules.context import ShardContext
@@ -62,6 +63,17 @@ def cudnn_attention(op: Op) -> Rule:
 
     work = Work(_COST_OF_A_FLOP * (flops / 2 if "CAUSAL" in op.params["mask_type"].name else flops))
     return Rule(operands, results[: len(op.results)], work=work, lower=lower, why_whole=remedy if is_random else "")
+
+
+def cudnn_model_flops(op: Op) -> float:
+    """Returns the flops of the visible keys. The backward kernel also recomputes the scores, which does not count."""
+    query, key, value = op.operands[:3]
+    sequence_dim = 2 if op.params["layout"] == _HEADS_BEFORE_SEQUENCE else 1
+    seen = np.full(query.shape[sequence_dim], key.shape[sequence_dim])
+    if "CAUSAL" in op.params["mask_type"].name or op.params["sliding_window_length"]:
+        seen = np.minimum(np.arange(len(seen)) + 1, seen).clip(max=op.params["sliding_window_length"] or None)
+    scores = math.prod(query.shape[:-1]) * float(seen.mean())
+    return 2 * scores * (query.shape[-1] + value.shape[-1]) * (2 if op.name.endswith("bwd") else 1)
 
 
 def _even_factor(size: int) -> Factor:

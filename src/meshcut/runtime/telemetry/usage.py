@@ -21,8 +21,10 @@ class Usage(msgspec.Struct, frozen=True):
 
     examples_per_step: int | None = None
     tokens_per_step: int | None = None
+    model_flops: float = 0.0
+    """What the model needs for one step, on all devices together."""
     arithmetic_s: float = 0.0
-    """The time that the step's useful arithmetic alone would take."""
+    """The time that those flops would take at the devices' peak rate, or 0 if that is not known."""
     memory_bytes: int | None = None
     """The most resident memory that any worker has had."""
     process_bytes: int | None = None
@@ -40,7 +42,8 @@ class Usage(msgspec.Struct, frozen=True):
         return Usage(
             examples_per_step=next((leaf.shape[0] for leaf in bundle.batch if leaf.shape), None),
             tokens_per_step=count_tokens(bundle.batch),
-            arithmetic_s=bundle.arithmetic_s,
+            model_flops=bundle.model_flops,
+            arithmetic_s=bundle.at_peak_s or 0.0,
             process_bytes=bundle.process_bytes,
             device_bytes=bundle.peak_bytes if bundle.target.accelerator else None,
             workers=bundle.mesh.size,
@@ -54,9 +57,14 @@ class Usage(msgspec.Struct, frozen=True):
         """Returns the same in tokens."""
         return self.tokens_per_step / step_s if self.tokens_per_step and step_s else None
 
+    def tokens_per_device_s(self, step_s: float | None) -> float | None:
+        """Returns the tokens a second for each device."""
+        tokens_per_s = self.tokens_per_s(step_s)
+        return tokens_per_s / self.workers if tokens_per_s and self.workers else None
+
     def utilization(self, step_s: float | None) -> float | None:
-        """Returns the share of this step time that is useful arithmetic, as a plan's report predicts it."""
-        return self.arithmetic_s / step_s if self.arithmetic_s and step_s else None
+        """Returns the MFU at this step time. Events from before 0.3.0 have no `model_flops`, and so give none."""
+        return self.arithmetic_s / step_s if self.model_flops and self.arithmetic_s and step_s else None
 
     def describe_memory(self) -> str | None:
         """Returns a phrase such as "412 MB of 530 MB"."""
