@@ -12,6 +12,7 @@ from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.xla.build import lower
 from meshcut.backends.xla.traffic import sent_bytes
+from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
@@ -53,3 +54,15 @@ def test_it_passes_through_microbatches():
 def test_its_own_dropout_is_refused_because_a_split_would_change_the_mask():
     with pytest.raises(BadInput, match="Apply dropout outside"):
         lowered(lambda *arrays: fused_attention_stablehlo.dot_product_attention(*arrays, dropout_rate=0.1))
+
+
+@pytest.mark.parametrize("window", [None, 64])
+def test_its_flops_are_those_of_plain_attention(window):
+    def flops(implementation):
+        more = {"local_window_size": window and (window - 1, 0), "implementation": implementation}
+        step = jax.value_and_grad(lambda *x: jax.nn.dot_product_attention(*x, is_causal=True, **more).sum(), (0, 1, 2))
+        return model_flops(
+            trace_function(step, [QUERY, KEY, KEY], MESH.sizes, SPLIT, None, platform="cuda").graph
+        ).total
+
+    assert flops("cudnn") == pytest.approx(flops("xla"), 0.02)
