@@ -26,8 +26,8 @@ import gpu_floors
 FLOPS_PER_S = 750e12
 MOST_REGRET = 1.05
 COLUMNS = (
-    "job | devices x GB | step, s | tokens/s a device | MFU | arithmetic, s | kernels, s | ratio | over rivals | peak, GB | "
-    "first figures, s | certified, s"
+    "job | devices x GB | step, s | tokens/s a device | MFU | arithmetic, s | kernels, s | ratio | over rivals | "
+    "peak, GB | first figures, s | certified, s"
 )
 
 Figures = dict[str, Any]
