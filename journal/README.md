@@ -116,6 +116,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 ## Local disks
 
 - [Failure domains are declared, and not inferred](failure-domains.md)
+- [A run survives the loss of one failure domain, or the user says that it need not](survival.md)
+- [A directory that is restored whole cannot be noticed everywhere](restored-directories.md)
 - [A machine that is drained hands its copies over](drain.md)
 - [Large saves on local disks](large-saves.md)
 - [Can etcd's own tools keep an old disk from voting?](etcd.md)

@@ -11,6 +11,8 @@ Writing the entries back lost on reading, since others may have taken their plac
 At first each receipt replaced the one before, so the other lost commits could not be read. Now a receipt goes only with its commit, and a record with its last receipt.
 A receipt never overrides a sound log, since it counts only while the log is behind it.
 
-**Test.** `test_a_commit_that_etcd_has_lost_is_still_exported_and_forked` and `test_every_commit_that_a_labs_etcd_has_lost_is_exported` in `tests/checkpoint/test_losses.py`.
+**Later.** [Copies of the log on every machine](../survival.md) replaced the receipts.
+
+**Test.** `test_a_commit_that_etcd_has_lost_is_still_exported_forked_and_resumed` and `test_every_commit_that_a_labs_etcd_has_lost_is_exported` in `tests/checkpoint/test_losses.py`.
 
 **Cost.** One more small synced file on the leader for each commit, off the steps' path. It stays as long as the commit.

@@ -1,4 +1,4 @@
-# With no room for reserves, a restart cannot outlive its base (open)
+# With no room for reserves, a restart cannot outlive its base
 
 **Found by** an independent test of the fixes to storage.
 
@@ -28,6 +28,8 @@ So it mends the test's own case and not the kind. It does nothing in a bucket, a
 
 The workers do check the base last thing before they leave, and stay if it is lost. What is left is the risk of any stopped run, for the seconds of a restart.
 
-**Test.** `test_a_restart_with_no_room_for_reserves_outlives_its_base` in tests/checkpoint/test_reserves.py is expected to fail.
+**Later.** On several machines the run now [needs that room, or `--survive 0`](../survival.md#what-is-refused).
+
+**Test.** `test_a_restart_with_no_room_for_reserves_waits_and_so_outlives_its_base` in tests/checkpoint/test_reserves.py.
 
 **Cost.** None.

@@ -24,6 +24,7 @@ from meshcut.runtime.telemetry.events import encode_event
 from meshcut.runtime.telemetry.history import history_of
 from tests.checkpoint.etcd_cluster import TrialCluster
 from tests.checkpoint.support import assert_holds_step, preadv_as_on_nfs, save_step, small_schema, start_run, write_step
+from tests.checkpoint.support import meshcut as command
 from tests.runtime.commands import train
 from tests.support.needs import needs_etcd
 
@@ -189,26 +190,29 @@ def test_the_machines_with_a_shards_only_copies_are_waited_for_with_no_limit():
 
 
 @pytest.mark.processes
-def test_a_directory_that_is_put_back_from_a_backup_is_noticed(job, tmp_path, monkeypatch):
+def test_a_directory_that_is_put_back_from_a_backup_goes_on_only_from_a_named_step(job, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-
-    def notes_of_training(steps):
-        meshcut.train(job, mesh={"data": 1}, steps=steps, run_dir=tmp_path / "run", observers=[(events := []).append])
-        return " ".join(event["text"] for event in events if event["event"] == "note")
-
-    notes_of_training(2)
-    shutil.copytree(tmp_path / "run", tmp_path / "backup")
-    assert "backup" not in notes_of_training(4)
-    shutil.rmtree(tmp_path / "run")
-    (tmp_path / "backup").rename(tmp_path / "run")
-    with pytest.warns(UserWarning, match="has committed step 4"):
-        meshcut.export(tmp_path / "run", tmp_path / "out.safetensors")
-    assert "has committed step 4" in notes_of_training(3)
+    run_dir, out, options = tmp_path / "run", tmp_path / "out.safetensors", {"job": job, "mesh": "data=1"}
+    for steps in 2, 4:
+        if steps == 4:
+            shutil.copytree(run_dir, tmp_path / "backup")
+        with train(run_dir, steps=steps, **options) as run:
+            run.result()
+    shutil.rmtree(run_dir)
+    (tmp_path / "backup").rename(run_dir)
+    with pytest.raises(checkpoint.Damaged, match=r"has committed step 4.*--step 2"):
+        meshcut.export(run_dir, out)
+    assert meshcut.export(run_dir, out, 2) == 2
+    with train(run_dir, steps=3, **options) as run:
+        assert "--from-step 2" in run.refusal(exit_code=1)
+    with train(run_dir, "--from-step", 2, steps=2, **options) as run:
+        run.result()
+    assert meshcut.export(run_dir, out) == 2
 
 
 @needs_etcd
 @pytest.mark.processes
-def test_a_commit_that_etcd_has_lost_is_still_exported_and_forked(job, tmp_path):
+def test_a_commit_that_etcd_has_lost_is_still_exported_forked_and_resumed(job, tmp_path):
     run_dir, options = tmp_path / "run", {"job": job, "mesh": "data=1"}
     with TrialCluster(tmp_path, size=1) as cluster:
         flags = *cluster.settings(0).flags.split(), "--etcd-name", "run"
@@ -216,13 +220,18 @@ def test_a_commit_that_etcd_has_lost_is_still_exported_and_forked(job, tmp_path)
         with train(run_dir, *flags, "--commit-every", 2, steps=8, **options) as run:
             run.result()
         client.EtcdCluster(cluster.settings(0)).call("/kv/deleterange", client._range("meshcut/run/log/", 5))
-        with pytest.warns(UserWarning, match="etcd has lost the commit of step 8"):
+        with pytest.warns(UserWarning, match="read from its copies"):
             assert meshcut.export(run_dir, tmp_path / "out.safetensors") == 8
         with train(run_dir, *flags, steps=10, **options) as run:
-            assert f"--fork-from {run_dir}@8" in run.refusal(exit_code=1)
+            assert f"meshcut restore {run_dir}" in run.refusal(exit_code=1)
         with train(tmp_path / "fork", "--fork-from", f"{run_dir}@8", steps=10, **options) as run:
             run.result()
-    assert count_in(tmp_path / "fork") == 10
+        assert "with step 8" in command("restore", run_dir, "--secret-file", tmp_path / "secret")
+        assert "Nothing was changed" in command("restore", run_dir, "--secret-file", tmp_path / "secret")
+        with train(run_dir, *flags, steps=10, **options) as run:
+            run.result()
+            assert run.events("resume")[-1]["step"] == 8
+        assert count_in(tmp_path / "fork") == count_in(run_dir) == 10
 
 
 @needs_etcd
@@ -235,10 +244,9 @@ def test_every_commit_that_a_labs_etcd_has_lost_is_exported(job, tmp_path):
         for steps in 8, 10:
             with train(run_dir, *flags, steps=steps, job=job, mesh="data=1") as run:
                 run.result()
-        assert len(list(run_dir.glob("shards/.receipt*"))) <= 4
         client.EtcdCluster(cluster.settings(0)).call("/kv/deleterange", client._range("meshcut/run/log/", 5))
         for step in 6, 8, 10:
-            with pytest.warns(UserWarning, match=f"etcd has lost the commit of step {step}"):
+            with pytest.warns(UserWarning, match="read from its copies"):
                 assert meshcut.export(run_dir, out, step) == step == count_in(run_dir, step)
 
 

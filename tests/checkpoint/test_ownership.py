@@ -160,7 +160,7 @@ def test_a_label_that_the_run_itself_adds_during_the_check_is_not_another_runs(t
         (tmp_path / "shards" / ".run-abc").touch()
         return False
 
-    monkeypatch.setattr(ownership.Ownership, "_has_label", looks_just_too_early)
+    monkeypatch.setattr(ownership.Ownership, "has_label", looks_just_too_early)
     assert not ownership.is_another_runs(tmp_path, "abc")
     assert ownership.is_another_runs(tmp_path, "def")
 

@@ -18,14 +18,18 @@ def run_with_two_bases(run_dir, *layers):
     return run
 
 
-def confirm(run, restarts=False):
-    """Returns the reserves that there are afterwards."""
+def errors_of_confirming(run, restarts, needs_reserves=False):
+    errors = []
     for writer in run.writers:
         latest = writer.checkpoint_of(run.log.latest.save, run.log.latest.digest, None)
-        blocks = blocks_of(run.schema, run.state, writer.rank)
-        assert not Confirmation(run.shards, writer, latest, run.shards.reader, lambda *_: None).run(
-            restarts, blocks.copy
-        )
+        confirmation = Confirmation(run.shards, writer, latest, run.shards.reader, lambda *_: None, needs_reserves)
+        errors.append(confirmation.run(restarts, blocks_of(run.schema, run.state, writer.rank).copy))
+    return errors
+
+
+def confirm(run, restarts=False):
+    """Returns the reserves that there are afterwards."""
+    assert not any(errors_of_confirming(run, restarts))
     return sorted(run.dir.glob("shards/*/reserve-*"))
 
 
@@ -98,13 +102,16 @@ def test_the_reserve_of_another_state_is_not_believed(tmp_path):
         run.check_step()
 
 
-@pytest.mark.xfail(strict=True, raises=Damaged, reason="Between two sets of workers, the state is only in storage.")
 @pytest.mark.parametrize(
     "harm", [lambda file: file.unlink(), lambda file: flip_byte(file, -1)], ids=["lost", "flipped"]
 )
-def test_a_restart_with_no_room_for_reserves_outlives_its_base(tmp_path, harm):
+def test_a_restart_with_no_room_for_reserves_waits_and_so_outlives_its_base(tmp_path, harm):
     run = run_with_two_bases(tmp_path)
     with mock.patch.object(run.shards, "put", side_effect=DiskFull("No space left on device.")):
-        confirm(run, restarts=True)
+        assert all("--survive 0" in error for error in errors_of_confirming(run, True, needs_reserves=True))
+        assert not any(errors_of_confirming(run, True)), "the user has said that the run need not survive"
+        assert not any(errors_of_confirming(run, False, needs_reserves=True)), "a stop needs no room"
     harm(run.file(1))
+    assert not any(errors_of_confirming(run, True, needs_reserves=True))
+    harm(run.file(2))
     assert_whole(run)

@@ -13,8 +13,9 @@ import pytest
 import yaml
 
 from checker.lab.bucket import SECRET_KEY
+from meshcut import checkpoint
 from meshcut.deploy.kubernetes import volume
-from meshcut.deploy.kubernetes.manifests import Workload
+from meshcut.deploy.kubernetes.manifests import Volume, Workload
 from meshcut.deploy.roles import Submission
 from meshcut.deploy.variables import forwarded
 from meshcut.errors import BadInput
@@ -86,6 +87,9 @@ def test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount(end, mount_
     with submit(mount_point / "run", *slowly, *flags) as run:
         run.result()
         run.run_dir = nodes / "run"
+    eventually(lambda: cluster.running() and "meshcut init" in cluster.running()[0].log.read_text())
+    assert os.listdir(nodes) == ["data"]
+    meshcut("init", nodes / "run")
     eventually(lambda: run.events("commit"))
     nodes.rename(cluster.folder / "unmounted")
     (nodes / "data").mkdir(parents=True)
@@ -96,47 +100,53 @@ def test_no_pod_starts_a_new_run_over_on_a_node_that_lacks_its_mount(end, mount_
 
 
 @pytest.mark.parametrize("run_dir", ["", "run", "alice/run"])
-def test_the_first_pod_too_waits_at_a_bare_mount_point_until_it_has_what_was_submitted(run_dir, tmp_path, monkeypatch):
-    for name in ("shared", "node"):
-        (tmp_path / name).mkdir()
-    monkeypatch.setattr(volume, "medium_of", lambda _: Medium.LOCAL_DISK)
-    assert not volume.prepare_here(str(tmp_path / "shared" / run_dir), str(tmp_path / "shared"))
-    monkeypatch.setattr(volume, "say", lambda _: (tmp_path / "shared").rename(tmp_path / "node"))  # Only if empty.
-    volume.await_run_directory(str(tmp_path / "node" / run_dir), str(tmp_path / "node"), lambda: True)
-    assert not (tmp_path / "shared").exists()
+@pytest.mark.parametrize("medium", [Medium.LOCAL_DISK, Medium.UNKNOWN])
+def test_a_pod_writes_nothing_at_a_bare_mount_point_whatever_that_holds(run_dir, medium, tmp_path, monkeypatch):
+    (shared := tmp_path / "shared").mkdir()
+    (node := tmp_path / "node").joinpath("other").mkdir(parents=True)
+    monkeypatch.setattr(volume, "medium_of", lambda _: medium)
+    volume.create_here(str(shared / run_dir), str(shared))
+
+    def mount(_):
+        assert os.listdir(node) == ["other"]
+        node.rename(tmp_path / "hidden")
+        shared.rename(node)
+
+    run_id = checkpoint.open_log(shared / run_dir).run_id
+    monkeypatch.setattr(volume, "say", mount)
+    assert run_id and volume.await_run(str(node / run_dir)) == run_id
 
 
-def first_pod_waits(disk, on_node, mount_point, run_dir):
-    """Gives a first pod the folder `on_node` of a local disk as its volume, with another's folder in it."""
-    code = "import sys; from meshcut.deploy.kubernetes import volume; volume.say = sys.exit; "
-    code += "volume.medium_of = lambda _: volume.Medium.LOCAL_DISK; "
-    code += f"volume.await_run_directory('{mount_point / run_dir}', '{mount_point}', lambda: True)"
-    script = f"mount -t tmpfs none {disk}; mkdir -p {on_node}/other; mount --bind {on_node} {mount_point}"
-    command = ["unshare", "--mount", "sh", "-ec", f'{script}; "$@"', "-", sys.executable, "-c", code]
-    done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode == ("this pod waits" in done.stderr), done.stderr
-    return bool(done.returncode)
+@pytest.mark.parametrize(
+    ("run_dir", "volumes", "run_id", "creates"),
+    [
+        ("/data/run", [], "", False),
+        ("/data/run", ["/data"], "", False),
+        ("/data/run", ["claim:/data"], "", True),
+        ("/data/nodes/run", ["claim:/data", "/data/nodes"], "", False),
+        ("/data/run", ["claim:/data"], "9f3c", False),
+        ("gs://lab/7", [], "", True),
+    ],
+)
+def test_only_storage_that_cannot_be_unmounted_is_created_for_the_user(run_dir, volumes, run_id, creates):
+    workload = Workload(
+        Submission(run_dir, [], "native", 4, 2, 1, run_id=run_id), "x", list(map(Volume.parse, volumes))
+    )
+    assert ("--creates" in workload.job()["spec"]["template"]["spec"]["containers"][0]["args"]) == creates
 
 
-@pytest.mark.needs("mount", "unshare", "mounts")
-@pytest.mark.parametrize("run_dir", ["", "run"])
-def test_a_first_pod_waits_at_a_bare_mount_point_that_holds_other_files(run_dir, mount_point, tmp_path):
-    assert first_pod_waits(tmp_path, f"{tmp_path}{mount_point}", mount_point, run_dir)
-    assert not first_pod_waits(tmp_path, tmp_path, mount_point, run_dir), "a whole disk is no mount point"
-
-
-@pytest.mark.needs("mount", "unshare", "mounts")
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks like a volume on that disk.")
-def test_a_first_pod_waits_at_a_bare_mount_point_on_a_second_disk(mount_point, tmp_path):
-    if not first_pod_waits(tmp_path, tmp_path / mount_point.name, mount_point, "run"):
-        pytest.fail("the pod began a run there")
-
-
-def test_a_new_run_begins_on_an_empty_file_server(tmp_path, monkeypatch):
-    monkeypatch.setattr(volume, "medium_of", lambda _: Medium.UNKNOWN)
-    monkeypatch.setattr(volume, "say", pytest.fail)
-    volume.await_run_directory(str(tmp_path / "run"), str(tmp_path), lambda: True)
-    assert (tmp_path / "run").is_dir()
+@needs_cluster
+def test_a_replacement_pod_does_not_begin_a_run_on_a_claim_that_was_emptied(mount_point, cluster, slowly):
+    flags = "--spares", 0, "--workers-per-machine", 4, "--kubernetes", "--image", "x", "--volume", f"runs:{mount_point}"
+    with submit(mount_point / "run", *slowly, *flags) as run:
+        run.result()
+        run.run_dir = cluster.folder / "runs" / "run"
+    eventually(lambda: run.events("commit"))
+    (cluster.folder / "runs").rename(cluster.folder / "lost")
+    (first := cluster.running()[0]).send(signal.SIGKILL)
+    second = eventually(lambda: next((one for one in list(cluster.containers.values()) if one is not first), None))
+    eventually(lambda: "holds no run" in second.log.read_text() or run.run_dir.exists())
+    assert not run.run_dir.exists()
 
 
 @needs_cluster

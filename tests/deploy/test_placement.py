@@ -44,10 +44,13 @@ WHOLE = {name: disk(name) for name in "abc"}
 
 
 def test_new_members_are_spread_over_the_failure_domains():
-    found = sites("abcde", racks="11123")
-    assert names(members := found.choose(True, True)) == "ade" and not found.describe_risk(members)
-    found = sites("abcd", racks="1112")
-    assert names(members := found.choose(True, True)) == "adb" and "domain 1" in found.describe_risk(members)
+    assert names(sites("abcde", racks="11123").choose(True, True)) == "ade"
+    assert names(sites("abcd", racks="1112").choose(True, True)) == "adb"
+
+
+def test_a_new_cluster_keeps_clear_of_the_ports_of_the_lost_one():
+    members = sites("acde", {"c": disk("c")}, racks="1233", noted="abc").afresh()
+    assert names(members) == "acd" and not [one for one in members if one.address.endswith(":12000")]
 
 
 def test_members_that_share_a_domain_move_one_at_a_time_and_only_while_all_are_whole():

@@ -40,7 +40,7 @@ from meshcut.checkpoint.records import (
     Save,
 )
 from meshcut.checkpoint.replication.copies import CopyService
-from meshcut.checkpoint.run_dir import open_log, read_saved
+from meshcut.checkpoint.run_dir import LostLog, open_log, open_to_read, read_saved
 from meshcut.checkpoint.schema import SavedLeaf, Schema
 from meshcut.checkpoint.shards import digest
 from meshcut.checkpoint.shards.reader import Reader
@@ -63,6 +63,7 @@ __all__ = [
     "Invocation",
     "LogExtent",
     "LogUnavailable",
+    "LostLog",
     "Machine",
     "Nan",
     "Placement",
@@ -85,6 +86,7 @@ __all__ = [
     "lock_run",
     "name_among_coordinators",
     "open_log",
+    "open_to_read",
     "read_block",
     "read_saved",
     "refuse_if_live",

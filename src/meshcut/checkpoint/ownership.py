@@ -46,7 +46,7 @@ class Ownership:
 
     def others(self, run_id: str) -> set[str]:
         """Returns the labels of other runs, unless there is this run's. That spares a listing of all the commits."""
-        return set() if self._has_label(run_id) else self.labels() - {run_id}
+        return set() if self.has_label(run_id) else self.labels() - {run_id}
 
     def check(self, identity: Identity) -> None:
         """Raises WrongDirectory unless the run may write here. It may raise LogUnavailable."""
@@ -55,13 +55,13 @@ class Ownership:
         if identity.etcd_name is None:
             self._check_log_entry(identity)
         # It looks for the label again, since another worker may just have claimed the disk, and saved.
-        elif not self._has_label(identity.run) and (why := self._why_taken(identity.etcd_name)):  # noqa: SIM102
-            if not self._has_label(identity.run):
+        elif not self.has_label(identity.run) and (why := self._why_taken(identity.etcd_name)):  # noqa: SIM102
+            if not self.has_label(identity.run):
                 raise WrongDirectory(f"{self._run_dir} {why}")
 
     def claim(self, identity: Identity) -> None:
         """Does `check`, and then labels the directory unless it has its label."""
-        if self._has_label(identity.run):
+        if self.has_label(identity.run):
             if identity.etcd_name is None:
                 self._check_log_entry(identity)
             return
@@ -73,7 +73,8 @@ class Ownership:
                 f"{self._run_dir} has just been taken by another run ({min(others)}, not {identity.run})"
             )
 
-    def _has_label(self, run_id: str) -> bool:
+    def has_label(self, run_id: str) -> bool:
+        """Returns whether this run has claimed the directory."""
         try:
             self._shards.size(f".run-{run_id}")
         except (FileNotFoundError, NotADirectoryError):

@@ -258,6 +258,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     """The machines that have had ranks or been heirs since the commit. They may have its only copies."""
     own_mesh: Mesh | None = None
     """The run's own mesh, if the commit was made on another."""
+    is_confirmed: bool = True
+    """Whether its entry is known to have its copies. If not, a machine that lacks the entry has not healed."""
 
     @property
     def batch_mesh(self) -> Mesh:
@@ -321,6 +323,8 @@ class Retained(msgspec.Struct, frozen=True):
     """The save that the next may add to its bases. It is `latest`, unless that has as many as a commit may have."""
     latest_bases: tuple[Save, ...] = ()
     """The bases of `latest`, which the next commit may use too."""
+    is_confirmed: bool = True
+    """On local disks, whether the entry of `latest` is known to have its copies. If not, losing etcd may undo it."""
 
     def is_garbage(self, save: Save) -> bool:
         """Returns whether a save is a retired commit, or was left uncommitted by a generation that has ended."""

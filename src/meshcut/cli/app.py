@@ -37,6 +37,8 @@ COMMANDS = {
     "agent": "agent",
     "serve": "export",
     "etcd": "etcd",
+    "restore": "storage",
+    "init": "storage",
     "submit": "submit",
     "status": "status",
     "profile": "profile",

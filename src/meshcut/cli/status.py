@@ -2,17 +2,19 @@
 
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
+from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, Servers, etcd_settings, parse_servers
 from meshcut.cli.options import JsonOption
 from meshcut.deploy.ssh.services import HostedRun
-from meshcut.errors import MeshcutError
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.report.progress import describe_throughput, describe_utilization
 from meshcut.report.status import RunStatus, run_status
+from meshcut.rpc import Secret
 from meshcut.sharding import Mesh
 
 STEPS_SHOWN = 12
@@ -27,13 +29,18 @@ def status(
     etcd: EtcdEndpoints = "",
     etcd_name: EtcdName = "",
     etcd_tls: EtcdTls = None,
+    servers: Servers = "",
+    secret_file: Annotated[Path | None, typer.Option(help="The job's secret, which --from needs.")] = None,
 ) -> None:
     """Show a run's step, last commit, goodput, failures and slowest worker."""
-    if hosted := None if etcd else HostedRun.find(run_dir):
+    if servers and not secret_file:
+        raise BadInput("--from reads other machines' copies of the commit log. Give the job's --secret-file.")
+    if hosted := None if etcd or servers else HostedRun.find(run_dir):
         found = msgspec.json.decode(hosted.status(), type=RunStatus)
         found = msgspec.structs.replace(found, live=hosted.is_live)
     else:
-        found = run_status(run_dir, etcd_settings(run_dir, etcd, etcd_name, etcd_tls))
+        settings = etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file)
+        found = run_status(run_dir, settings, Secret.read(secret_file) if secret_file else None, parse_servers(servers))
     if as_json:
         print(msgspec.json.encode(found).decode())
     else:

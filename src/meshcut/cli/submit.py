@@ -19,8 +19,8 @@ from meshcut.api.plan_options import engine_of
 from meshcut.checkpoint import Etcd, default_etcd_name, remembered_etcd, storage_of
 from meshcut.cli import options
 from meshcut.cli.flag_groups import with_flag_group
-from meshcut.deploy.mandate import Mandate, Planned, begin_run
-from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, flag_value, make_run_directory, say
+from meshcut.deploy.mandate import Mandate, Planned, create_run
+from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, flag_value, say, storage_choices
 from meshcut.deploy.slurm import queueing
 from meshcut.deploy.slurm.commands import batch_script
 from meshcut.deploy.ssh import launch
@@ -222,13 +222,13 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
     options.exit_by_exception_on_signals()
     secret = Secret.read_or_create(flags.secret_file) if flags.secret_file else Secret.generate()
     kubectl.clear_ended_job(workload)
-    is_here = workload.uses_nodes_directory or bool(bucket_url(flags.run_dir) and not flags.own_credentials)
-    if workload.uses_nodes_directory:
-        make_run_directory(flags.run_dir)
-    elif workload.nodes_volume:
-        is_here = volume.prepare_here(flags.run_dir, workload.nodes_volume)
     storage = storage_of(flags.run_dir)  # This machine need not have the pods' volumes, or their rights.
-    run_id = begin_run(storage) if is_here else storage.open_log().run_id
+    if workload.uses_nodes_directory or (bucket_url(flags.run_dir) and not flags.own_credentials):
+        run_id = create_run(storage)
+    elif workload.nodes_volume:
+        run_id = volume.create_here(flags.run_dir, workload.nodes_volume)
+    else:
+        run_id = storage.open_log().run_id
     workload = replace(workload, run=replace(run, run_id=run_id))
     kubectl.submit(workload, kubectl.job_of(workload, flags.patch), secret)
     text = (
@@ -280,7 +280,7 @@ def _plan(
     if parent := planned.parent:  # The later flag counts.
         arguments += ["--fork-from", f"{parent.run_dir}@{parent.save.step}"]
     workers, arguments = Mesh.of(figures["mesh"]).size, [*arguments, *more]
-    copies = int(flag_value(arguments, "--copies") or Policy().copies) if flag_value(arguments, "--etcd") else 1
+    copies = Policy().choosing(storage_choices(arguments)).copies if flag_value(arguments, "--etcd") else 1
     run = Submission(
         flags.run_dir,
         arguments,

@@ -127,6 +127,9 @@ def train(
     ] = None,
     meshes_from: Annotated[str | None, _saving("Resize just as this other run did.", metavar="DIR")] = None,
     copies: Annotated[int | None, _remembered("With --etcd: how many domains keep each shard.", "N", "2")] = None,
+    survive: Annotated[
+        int | None, _remembered("On several machines: how many failure domains may be lost.", "N", "1")
+    ] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
     started_at, mandate = time.time() - process_age_s(), Mandate.take(str(given.job))
@@ -182,10 +185,14 @@ def train(
         etcd=log_in_etcd,
         has_default_etcd_name=bool(etcd) and not etcd_name,
         copies=_if_given(copies),
+        survive=_if_given(survive),
     )
     if dry_run:
         training = mandate.for_trial(training, cluster)
-        bundle, sources = runtime.preview(training, cluster, partial(print, file=sys.stderr if as_json else sys.stdout))
+        say = partial(print, file=sys.stderr if as_json else sys.stdout)
+        bundle, sources = runtime.preview(
+            training, cluster, say, given.workers_per_machine if mandate.code_path else None
+        )
         figures = bundle.figures | {"sources": sources}
         print(json.dumps(figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return

@@ -208,6 +208,15 @@ def begin_run(storage: checkpoint.Storage) -> str:
     return log.run_id
 
 
+def create_run(storage: checkpoint.Storage) -> str:
+    """Does the same after checking the storage, and creates its directory. Only a user's own command may call it."""
+    storage.check(is_rehearsal())
+    if not bucket_url(storage.run_dir):
+        make_run_directory(storage.run_dir)
+    with storage.awaited(say):
+        return begin_run(storage)
+
+
 def only_submission(run_dir: str) -> contextlib.AbstractContextManager[None]:
     """Keeps a second submission out. The coordinators' own locks cannot, since those are shared and taken late."""
     if not bucket_url(run_dir):

@@ -195,6 +195,12 @@ def flag_value(arguments: Sequence[str], flag: str) -> str | None:
     return value
 
 
+def storage_choices(train_arguments: Sequence[str]) -> dict[str, int]:
+    """Returns what the arguments say of `Policy.copies` and `Policy.survive`. The trial refuses bad values."""
+    given = {name: flag_value(train_arguments, f"--{name}") for name in ("copies", "survive")}
+    return {name: int(text) for name, text in given.items() if text and text.isdecimal()}
+
+
 def coordinators_for(train_arguments: Sequence[str]) -> int:
     """Returns how many machines run `meshcut train`. A run goes back to an earlier commit without a standby."""
     return COORDINATORS if flag_value(train_arguments, "--from-step") is None else 1

@@ -1,5 +1,7 @@
 """Works out what `meshcut status` reports, from a run's commit log and events. It only reads, so a run can go on."""
 
+import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -8,8 +10,11 @@ import msgspec
 from meshcut import checkpoint
 from meshcut.checkpoint.course import Resize
 from meshcut.checkpoint.records import Audit, Bar
+from meshcut.checkpoint.replication.survivors import Survivors
+from meshcut.checkpoint.storages.directories import LocalDisks
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc import Address, Secret
 from meshcut.runtime.telemetry.history import history_of
 from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary
 from meshcut.runtime.telemetry.usage import Usage
@@ -64,11 +69,19 @@ class RunStatus(msgspec.Struct, frozen=True):
     """What the run is waiting for, if it is live and waiting."""
 
 
-def run_status(run_dir: str | Path, etcd: checkpoint.Etcd | None = None) -> RunStatus:
-    """Returns the status of the run in a directory, or raises BadInput if there is none."""
+def run_status(
+    run_dir: str | Path,
+    etcd: checkpoint.Etcd | None = None,
+    secret: Secret | None = None,
+    servers: Sequence[Address] = (),
+) -> RunStatus:
+    """Returns the status of the run in a directory, or raises BadInput if there is none.
+
+    With `servers`, the log of a run on local disks is read from their copies, and etcd is not asked.
+    """
     with (storage := checkpoint.storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
-        run, commits, started_at, problem, audit, bars, has_gone_back = _read_log(run_dir, etcd)
+        run, commits, started_at, problem, audit, bars, has_gone_back = _read_log(run_dir, etcd, secret, servers)
     was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
@@ -159,16 +172,31 @@ class _FromLog(NamedTuple):
     """Whether the run has gone back to a step, and has committed none since."""
 
 
-def _read_log(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> _FromLog:
-    """Reads the commit log. If it is damaged, this returns the problem along with whatever is still readable."""
-    problem = None
-    for skip_damaged in (False, True):
-        try:
-            log = checkpoint.open_log(run_dir, etcd, skip_damaged=skip_damaged)
-            commits, has_gone_back = log.as_audited().commits, log.extent.committed > (log.latest_at or 0) + 1
-            return _FromLog(log.run, commits, log.started_at, problem, log.audit, log.bars, has_gone_back)
-        except checkpoint.Damaged as damage:
-            problem = problem or str(damage)
-        except checkpoint.LogUnavailable as error:
-            return _FromLog(None, [], None, str(error))
+def _read_log(
+    run_dir: str | Path, etcd: checkpoint.Etcd | None, secret: Secret | None, servers: Sequence[Address]
+) -> _FromLog:
+    """Reads the commit log. If it is damaged or away, this returns the problem and whatever is still readable."""
+
+    def summary(log: checkpoint.CommitLog, problem: str | None) -> _FromLog:
+        commits, has_gone_back = log.as_audited().commits, log.extent.committed > (log.latest_at or 0) + 1
+        return _FromLog(log.run, commits, log.started_at, problem, log.audit, log.bars, has_gone_back)
+
+    storage, problem, is_damaged = checkpoint.find_storage(run_dir, etcd), None, False
+    try:
+        if not (servers and isinstance(storage, LocalDisks)):
+            return summary(storage.open_log(), None)
+    except (checkpoint.Damaged, checkpoint.LogUnavailable) as error:
+        problem, is_damaged = str(error), isinstance(error, checkpoint.Damaged)
+    if isinstance(storage, LocalDisks):
+        with (
+            contextlib.closing(Survivors(storage, secret, servers)) as survivors,
+            contextlib.suppress(checkpoint.Damaged),
+        ):
+            if (log := survivors.open_log()).extent.length:
+                shown = problem and f"{problem}\nThe commits that are shown come from copies of the log."
+                return summary(log, shown or survivors.doubt(log) or None)
+        problem = problem or "No machine that answers has a whole copy of the run's commit log."
+    with contextlib.suppress(checkpoint.Damaged, checkpoint.LogUnavailable):
+        if is_damaged:
+            return summary(storage.open_log(skip_damaged=True), problem)
     return _FromLog(None, [], None, problem)

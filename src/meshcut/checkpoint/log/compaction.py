@@ -43,24 +43,28 @@ class Compactable(Protocol):
 class Sweeper:
     """Goes round and round the entries below the floor, a few at a time, so that no commit waits for a long log."""
 
-    def __init__(self, store: Compactable) -> None:
+    def __init__(self, store: Compactable, floor: int = 0, start: int = 0) -> None:
         self._store = store
-        self._floor = 0
-        self._next = 0
+        self._floor = floor
+        self._next = start
 
     def due_floor(self, length: int) -> int | None:
         """Returns the index to which the floor of a log of this length should rise, or None if it is too soon."""
         floor = length - 1 - TAIL_ENTRIES
         return floor if floor >= self._floor + TAIL_ENTRIES else None
 
-    def sweep(self, floor: Entry) -> None:
-        """Raises the floor to this entry, and deletes what it can of the next few. It may raise LogUnavailable."""
+    def sweep(self, floor: Entry) -> int:
+        """Raises the floor to this entry, deletes what it can of the next few, and returns where to go on.
+
+        It may raise LogUnavailable.
+        """
         self._floor, retained = floor.index, heads.retained(floor.head)
         found = self._store.scan(self._next, floor.index + 1, SWEPT_ENTRIES)
         pairs = itertools.pairwise(_decoded(*each) for each in found)
         unneeded = [entry.index for entry, after in pairs if entry and after and not _is_needed(entry, after, retained)]
         self._store.compact(floor.index, unneeded)
         self._next = found[-1][0] if len(found) == SWEPT_ENTRIES else 0
+        return self._next
 
 
 def _is_needed(entry: Entry, after: Entry, retained: Retained) -> bool:

@@ -29,12 +29,13 @@ class Confirmation:
     checkpoint: Checkpoint
     open_reader: Callable[[Checkpoint], AbstractContextManager[Reader]]
     on_damage: Callable[[Save, str], None]
+    needs_reserves: bool = False
+    """Whether a worker that restarts may not do without its reserve, even while the commit is whole."""
 
     def run(self, restarts: bool, intact_blocks: Callable[[], Sequence[np.ndarray] | None]) -> str:
         """Returns "" once the rank's pieces can all be read, and otherwise why they cannot.
 
-        If the worker `restarts`, it can no longer write a lost base again. So it also leaves a reserve where the
-        storage has room for one.
+        If the worker `restarts`, it can no longer write a lost base again. So it also leaves a reserve.
         """
         savers = self.checkpoint.schema.savers_of(self.writer.schema.pieces_of(self.writer.rank))
         has_base = any(savers & base.shards.keys() for base in self.checkpoint.commit.bases)
@@ -48,6 +49,8 @@ class Confirmation:
         except SaveFailed as failure:
             if fault := self._find_fault(savers):  # The write may have taken long, and its files may be back or gone.
                 return f"{fault}. {failure}"
+            if self.needs_reserves and restarts and has_base:
+                return f"{failure} The workers restart once there is room for one whole save, or with --survive 0."
         return ""
 
     def release(self) -> None:

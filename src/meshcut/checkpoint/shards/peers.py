@@ -9,6 +9,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 
 from meshcut.checkpoint.failures import BadCopy, UnreadableCopy
+from meshcut.checkpoint.log.local_copy import GetLog, KeepLog, LogPart, LogShown, ShowLog
 from meshcut.checkpoint.records import Checkpoint, Machine, Placement, Save
 from meshcut.checkpoint.shards.shard_file import SCRATCH_BYTES
 from meshcut.rpc import Address, BlockingChannel, ChannelClosed, Secret, bulk, connect_blocking
@@ -122,8 +123,8 @@ class Refusal(msgspec.Struct, tag=True):
     is_transient: bool = False
 
 
-Request = GetSize | GetBytes | GetStream | GetRelayed | Pull | PinSaves | ShowCopies
-Reply = Size | Shown | Chunk | Working | Done | Refusal
+Request = GetSize | GetBytes | GetStream | GetRelayed | Pull | PinSaves | ShowCopies | KeepLog | ShowLog | GetLog
+Reply = Size | Shown | Chunk | Working | Done | Refusal | LogShown | LogPart
 
 
 class Peers:

@@ -1,12 +1,14 @@
 """The two storages that keep shards in a directory: one that all machines share, or one on each machine's disk."""
 
 import contextlib
+import functools
 import itertools
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -14,16 +16,22 @@ from meshcut.checkpoint import locks
 from meshcut.checkpoint.disk import Disk, publish
 from meshcut.checkpoint.etcd_settings import Etcd, copied_from, remember_etcd, remembered_name
 from meshcut.checkpoint.failures import Damaged, LogUnavailable, WrongDirectory
-from meshcut.checkpoint.log.entries import EntryStore
+from meshcut.checkpoint.log import entries, local_copy
+from meshcut.checkpoint.log.local_copy import PART_ENTRIES
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.receipts import describe_lost_commit, read_receipt
-from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Run, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Save
 from meshcut.checkpoint.shards.shards import Shards
-from meshcut.checkpoint.storages.interface import Pin, Say, Storage
+from meshcut.checkpoint.storages.interface import CopiedLog, Pin, Say, Storage
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
 from meshcut.storage import refuse_if_in_memory
 
+if TYPE_CHECKING:
+    from meshcut.checkpoint.etcd.client import EtcdLog
+
+ROSTER_FILE = "roster"
+"""A launcher's list of the machines that may work for a run, as JSON, each with its failure domain or with "" if it has
+left the run."""
 ETCD_START_S = 300.0
 """How long a command that starts waits for etcd. There is a limit because its address may be wrong."""
 
@@ -66,6 +74,11 @@ class _Directory(Storage):
 
     def pin(self) -> Pin:
         return locks.SavePin(self._path)
+
+    def free_bytes(self) -> int | None:
+        with contextlib.suppress(OSError):
+            return Disk().free_bytes(next(filter(os.path.exists, (self._path, *self._path.absolute().parents))))
+        return None
 
     def read_file(self, name: str) -> bytes:
         return (self._path / name).read_bytes()
@@ -115,18 +128,57 @@ class LocalDisks(_Directory):
         try:
             return super().open_log(skip_damaged=skip_damaged, disk=disk)
         except Damaged as error:
-            if lost := self.lost_commit(None):
-                raise Damaged(f"{error}\n{describe_lost_commit(self.run_dir, lost[0].commit.step)}") from None
-            raise
+            raise Damaged(f"{error}{self._advice_on_loss()}") from None
 
-    def lost_commit(self, step: int | None) -> tuple[Checkpoint, Run] | None:
-        if not (found := read_receipt(shards := self.shards(), step)):
-            return None
-        (receipt, run), noted = found, shards.log_extent()
-        is_latest = receipt.extent.committed >= noted.committed  # If not, another machine has led since.
-        if not (is_latest if step is None else step == receipt.checkpoint.commit.step):
-            return None
-        return (receipt.checkpoint, run) if receipt.extent.exceeds(self.open_log_as_it_is().extent) else None
+    @property
+    def copied_log(self) -> CopiedLog:
+        return self
+
+    def etcd_as_it_is(self) -> CommitLog:
+        """Opens the commit log without comparing it with this machine's disk."""
+        return CommitLog(etcd_log(self.etcd), skip_damaged=True, etcd_name=self.etcd.name)
+
+    def read_entries(self, start: int, stop: int) -> dict[int, bytes]:
+        """Returns the first intact entries that etcd has in a range. Most of those below its floor are deleted."""
+        floor, found = self._etcd_log.floor(), dict(self._etcd_log.scan(start, stop, PART_ENTRIES))
+        end = max(found) + 1 if len(found) == PART_ENTRIES else stop
+        intact = {index: data for index, data in found.items() if entries.is_intact(data, index)}
+        for index in {*found, *range(max(start, floor), end)} - intact.keys():  # Another member may have it.
+            if entries.is_intact(data := self._etcd_log.read(index) or b"", index):
+                intact[index] = data
+        return intact
+
+    def files_to_copy(self, run_id: str) -> dict[str, bytes]:
+        """Returns the files in etcd that must outlast it: the models' descriptions, and the list of the machines."""
+        log, names, files = CommitLog(self._etcd_log, run_id=run_id), {ROSTER_FILE}, {}
+        with contextlib.suppress(Damaged):
+            names.add(log.run.invocation.model if log.run else "")
+            names.update(run.invocation.model for run in log.runs_between(0, log.latest.step if log.latest else 0))
+        for name in filter(None, names):
+            with contextlib.suppress(Damaged, OSError):
+                files[name] = self.read_file(name)
+        return files
+
+    def refill(self, log: Mapping[int, bytes], files: Mapping[str, bytes]) -> None:
+        """Writes a whole log into etcd. Its last entry comes last, and then no other writer can add one below that."""
+        self._etcd_log.await_founding()
+        for name, data in files.items():
+            self.write_file(name, data)
+        for index in sorted(log):
+            self._etcd_log.put(index, log[index])
+        self._etcd_log.compact(max(log), ())
+
+    @functools.cached_property
+    def _etcd_log(self) -> "EtcdLog":
+        return etcd_log(self.etcd)
+
+    def _advice_on_loss(self) -> str:
+        if not os.path.exists(self._path / local_copy.FILE_NAME):
+            return ""
+        return (
+            "\nThe machines have copies of the log. To put it back, run `meshcut serve` on each that is left, and then "
+            f"here: meshcut restore {self._path} {self.etcd.flags} --secret-file FILE --from HOST:PORT,..."
+        )
 
     def _evidence(self, shards: Shards) -> tuple[list[Save], LogExtent, set[str]]:
         try:
@@ -221,7 +273,7 @@ class LocalDisks(_Directory):
         Attachment(self.etcd, name).write(data)
 
 
-def etcd_log(etcd: Etcd) -> EntryStore:
+def etcd_log(etcd: Etcd) -> "EtcdLog":
     """Returns the log's entries in etcd, or refuses the settings. It sends nothing yet."""
     from meshcut.checkpoint.etcd.client import EtcdLog  # It needs an extra, which most runs do without.
 

@@ -11,7 +11,7 @@ from meshcut.checkpoint.etcd_settings import Etcd
 from meshcut.checkpoint.failures import Damaged, LogUnavailable
 from meshcut.checkpoint.locks import in_use
 from meshcut.checkpoint.log.log import CommitLog
-from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Run, Save
+from meshcut.checkpoint.records import Checkpoint, Commit, Identity, LogExtent, Placement, Save
 from meshcut.checkpoint.shards.shards import Shards
 
 Say = Callable[[str], None]
@@ -29,6 +29,16 @@ class Pin(Protocol):
 
     def close(self) -> None:
         """Releases them all."""
+
+
+class CopiedLog(Protocol):
+    """A commit log of which each machine keeps a copy beside its shards. Both methods may raise LogUnavailable."""
+
+    def read_entries(self, start: int, stop: int) -> dict[int, bytes]:
+        """Returns the first intact entries of a range."""
+
+    def files_to_copy(self, run_id: str) -> dict[str, bytes]:
+        """Returns the files beside the log that must outlast it too."""
 
 
 class Storage(abc.ABC):
@@ -100,12 +110,9 @@ class Storage(abc.ABC):
             )
         return log
 
-    def open_log_as_it_is(self) -> CommitLog:
-        """Opens the commit log without comparing it with the shards."""
-        return self._log(self.shards(), set(), skip_damaged=True)
-
-    def lost_commit(self, step: int | None) -> tuple[Checkpoint, Run] | None:
-        """Returns a step's commit, by default the latest, if the log has lost it and this machine has its receipt."""
+    @property
+    def copied_log(self) -> CopiedLog | None:
+        """The log, if it could be lost without the shards."""
         return None
 
     def _evidence(self, shards: Shards) -> tuple[list[Save], LogExtent, set[str]]:
@@ -139,6 +146,10 @@ class Storage(abc.ABC):
     @abc.abstractmethod
     def check(self, is_rehearsal: bool) -> None:
         """Raises BadInput if it is wrongly described, or would not keep what is committed. It only reads."""
+
+    def free_bytes(self) -> int | None:
+        """Returns how much more it can take, or None if it does not say."""
+        return None
 
     def refuse_if_expiring(self) -> None:  # noqa: B027
         """Raises BadInput if the storage says that it will delete the run. It leaves nothing behind."""

@@ -10,9 +10,9 @@ import platform
 
 from meshcut import checkpoint
 from meshcut.deploy.mandate import is_for_lack_of_room, side_log
-from meshcut.deploy.roles import make_run_directory, say
+from meshcut.deploy.roles import say
 from meshcut.errors import MeshcutError
-from meshcut.storage import bucket_url, is_rehearsal
+from meshcut.storage import is_rehearsal
 
 IMAGES_FOLDER = "images"
 
@@ -21,8 +21,6 @@ def check_image(run_dir: str, submission: str) -> None:
     """Raises MeshcutError if an earlier pod of this submission had other packages."""
     with (storage := checkpoint.storage_of(run_dir)).awaited(say):
         storage.check(is_rehearsal())
-        if not bucket_url(run_dir):
-            make_run_directory(run_dir)
         records, own = side_log(run_dir, f"{IMAGES_FOLDER}/{submission}-{platform.machine()}"), _hash_of_packages()
         if records.read(0) is None:
             try:

@@ -27,11 +27,14 @@ def describe(workload: Workload, job: Manifest) -> str:
     keys = "".join(f' --from-file={name}=<(printf %s "${name}")' for name in workload.private_names)
     keys += "".join(f" --from-file={key}=<(gzip < {shlex.quote(file)})" for key, file in workload.sources.items())
     namespace = f" --namespace {workload.namespace}" if workload.namespace else ""
+    creation = ""
+    if workload.may_be_unmounted:
+        creation = f"# The pods wait for the run. If it is new: meshcut init {shlex.quote(str(workload.run.run_dir))}\n"
     return (
         "# Written by `meshcut submit --kubernetes`. The Secret is left out. To make it yourself, in bash:\n"
         f"#   kubectl create secret generic {workload.name}{namespace} "
         f"--from-file={SECRET_FILE.name}=<(openssl rand -hex 32){keys}\n"
-        f"{yaml.safe_dump_all([workload.service(), job], sort_keys=False)}"
+        f"{creation}{yaml.safe_dump_all([workload.service(), job], sort_keys=False)}"
     )
 
 

@@ -99,6 +99,11 @@ class Workload:
         innermost = max(around, key=lambda one: len(one.path), default=None)
         return innermost.path if innermost and not innermost.claim else None
 
+    @property
+    def may_be_unmounted(self) -> bool:
+        """Whether a pod could find a bare mount point in place of the run. A claim or a bucket is never one."""
+        return self.uses_nodes_directory or self.nodes_volume is not None
+
     @functools.cached_property
     def sources(self) -> dict[str, str]:
         """The job's files whose texts are in the Secret, by their keys. Those of the image are, if there is room."""
@@ -229,7 +234,7 @@ class Workload:
             *(f"--folder={self._in_pod(folder)}" for folder in run.code.folders),
             *(f"--digest={name}={digest}" for name, digest in run.code.digests.items()),
             *("--run-id", run.run_id, "--submitted-at", str(run.code.time or 0)),
-            *(["--nodes-volume", self.nodes_volume] if self.nodes_volume else []),
+            *["--creates"] * (not run.run_id and not self.may_be_unmounted),
             *("--", *run.train_arguments),
         ]
 

@@ -14,9 +14,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+from meshcut import checkpoint
 from meshcut.deploy.kubernetes.image import check_image
-from meshcut.deploy.kubernetes.volume import await_run_directory
-from meshcut.deploy.mandate import Mandate
+from meshcut.deploy.kubernetes.volume import await_run
+from meshcut.deploy.mandate import Mandate, create_run
 from meshcut.deploy.roles import MESHCUT, Report, Roles, is_listening, say, secret_in_memory
 from meshcut.errors import MeshcutError
 from meshcut.job.submitted import SubmittedCode
@@ -59,8 +60,10 @@ def run(args: argparse.Namespace) -> int:
     """Runs the command to its end, and returns the pod's exit code."""
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # A first process has no default action.
     try:
-        if args.nodes_volume:
-            await_run_directory(args.run_dir, args.nodes_volume, lambda: _may_be_new(args))
+        if args.creates and _is_very_first():
+            create_run(checkpoint.storage_of(args.run_dir))
+        found = await_run(args.run_dir)
+        args.run_id = args.run_id or found
         check_image(args.run_dir, _mark(args))
     except MeshcutError as error:
         say(str(error))
@@ -74,9 +77,9 @@ def run(args: argparse.Namespace) -> int:
     return code if code >= 0 else 128 - code
 
 
-def _may_be_new(args: argparse.Namespace) -> bool:
-    is_replacement = any(int(os.environ.get(name) or 0) for name in PREDECESSOR_VARIABLES)
-    return not (args.run_id or is_replacement or any(map(is_listening, args.coordinators)))
+def _is_very_first() -> bool:
+    """Returns whether this is the one pod 0 that the user's own command has made, and no replacement for it."""
+    return not any(int(os.environ.get(name) or 0) for name in (INDEX_VARIABLE, *PREDECESSOR_VARIABLES))
 
 
 def _mark(args: argparse.Namespace) -> str:
@@ -117,7 +120,7 @@ def main() -> int:
     parser.add_argument("--digest", action="append", default=[], help="MODULE=HASH, wherever the pod finds that module")
     parser.add_argument("--submitted-at", type=float)
     parser.add_argument("--run-id", default="")
-    parser.add_argument("--nodes-volume", help="the directory of the node that holds --run-dir")
+    parser.add_argument("--creates", action="store_true", help="the first pod 0 does `meshcut init` for the user")
     parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
     try:
         return run(parser.parse_args())

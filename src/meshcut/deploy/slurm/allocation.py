@@ -31,7 +31,7 @@ from meshcut import checkpoint
 from meshcut.checkpoint.log.entries import EntryStore
 from meshcut.checkpoint.storages.directories import etcd_log
 from meshcut.deploy.mandate import describe_absence, is_for_lack_of_room, side_log
-from meshcut.deploy.roles import say
+from meshcut.deploy.roles import say, storage_choices
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.deploy.slurm.holders import Holders, describe_wait
 from meshcut.errors import MeshcutError
@@ -54,14 +54,15 @@ class SubmittedRun(msgspec.Struct, frozen=True):
     run_dir: str
     steps: int
     etcd: checkpoint.Etcd | None
-    given_copies: int | None
+    choices: dict[str, int]
+    """Those that decide the number of copies."""
 
     @staticmethod
     def of(train_arguments: Sequence[str], run_dir: str | Path, secret_file: Path) -> "SubmittedRun":
         """Reads the arguments. Each allocation does so afresh, since the user may have edited the batch script."""
         parser = argparse.ArgumentParser(prog="meshcut train", add_help=False, allow_abbrev=False)
         parser.add_argument("--steps", type=int, required=True)
-        for flag, kind in {"--copies": int, "--etcd": str, "--etcd-name": str, "--etcd-tls": Path}.items():
+        for flag, kind in {"--etcd": str, "--etcd-name": str, "--etcd-tls": Path}.items():
             parser.add_argument(flag, type=kind)
         given, _ = parser.parse_known_args(train_arguments)
         if given.etcd:
@@ -69,7 +70,7 @@ class SubmittedRun(msgspec.Struct, frozen=True):
             etcd: checkpoint.Etcd | None = checkpoint.Etcd.of_flags(given.etcd, name, given.etcd_tls, secret_file)
         else:
             etcd = checkpoint.remembered_etcd(run_dir)
-        return SubmittedRun(str(run_dir), given.steps, etcd, given.copies)
+        return SubmittedRun(str(run_dir), given.steps, etcd, storage_choices(train_arguments))
 
     def open_log(self) -> checkpoint.CommitLog:
         """Opens the commit log. One in etcd is read without this node's disk, which the run can do without."""
@@ -137,7 +138,9 @@ class SubmittedRun(msgspec.Struct, frozen=True):
 
     def copies(self) -> int:
         """Returns how many machines must keep each shard."""
-        return (self.given_copies or Policy.of(self.open_log().run).copies) if self.etcd else 1
+        if not self.etcd:
+            return 1
+        return self.choices.get("copies") or Policy.of(self.open_log().run).choosing(self.choices).copies
 
 
 class _Record(msgspec.Struct, frozen=True):

@@ -29,6 +29,7 @@ from typing import TypeVar
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.deploy.mandate import create_run
 from meshcut.deploy.roles import Report, Roles, coordinators_for, say
 from meshcut.deploy.slurm import node as slurm_node
 from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, own_job, restarts_of
@@ -149,12 +150,22 @@ class _Script:
         return report.exit_code or 0
 
     def _find_submitted(self) -> None:
-        """Reads what was submitted, unless the user has given the script another run directory since."""
+        """Reads what was submitted, unless the user has given the script another run directory since.
+
+        A script that has not been through `meshcut submit` creates its run, but only in its first allocation.
+        """
         run = self._allocation.run
         if self._args.submitted_as == path_hash(run.run_dir):
             storage = checkpoint.storage_of(run.run_dir, run.etcd)
             self._submitted = Submitted.read(storage, self._args.secret_file, self._allocation.queued_as)
             run.check_is(self._submitted.run_id)
+        elif not (run_id := run.open_log().run_id) and self._allocation.restarts:
+            raise MeshcutError(
+                f"{run.run_dir} holds no run, and a job that has been requeued never begins one. Check that its "
+                "disk is mounted, and submit the job again."
+            )
+        else:  # The user has given this script to sbatch.
+            self._submitted = Submitted(run_id or create_run(checkpoint.storage_of(run.run_dir, run.etcd)))
 
     def _on_signal(self, *_: object) -> None:
         self._was_signalled = True  # Every step gets it too, and needs the time to commit.

@@ -3,12 +3,15 @@
 import contextlib
 import errno
 import importlib.util
+import os
 import socket
+import time
 from pathlib import Path
 
 import msgspec
 
 from meshcut import checkpoint
+from meshcut.checkpoint.log import local_copy
 from meshcut.rpc import Address
 from meshcut.rpc.address import is_ip
 
@@ -41,6 +44,10 @@ class Holding(msgspec.Struct, frozen=True):
     """Whether the commit log is in the directory itself."""
     is_live: bool = False
     member: MemberDisk | None = None
+    has_log_copy: bool = False
+    """Whether it has a copy of a commit log that is kept in etcd."""
+    extent: checkpoint.LogExtent = checkpoint.LogExtent()
+    """How far the log has come, by the notes beside its shards."""
 
 
 def holding_of(run_dir: str) -> Holding:
@@ -50,7 +57,15 @@ def holding_of(run_dir: str) -> Holding:
         runs, has_log = storage.shards().ownership.labels(), bool(checkpoint.Disk().names(Path(run_dir, "log")))
     with contextlib.suppress(OSError):
         member = _member_disk(Path(run_dir, "etcd"))
-    return Holding(tuple(sorted(runs)), has_log, bool(storage.is_live()), member)
+    has_copy, extent = os.path.exists(Path(run_dir, local_copy.FILE_NAME)), storage.shards().log_extent()
+    return Holding(tuple(sorted(runs)), has_log, bool(storage.is_live()), member, has_copy, extent)
+
+
+def set_member_aside(run_dir: str) -> None:
+    """Renames the data of a member whose cluster is lost, so that the host can found another. It may raise OSError."""
+    if (path := Path(run_dir, "etcd")).exists():
+        path.rename(path.with_name(f"etcd-lost-{time.time_ns()}"))
+        checkpoint.Disk().sync_directory(path.parent)
 
 
 def _member_disk(path: Path) -> MemberDisk | None:

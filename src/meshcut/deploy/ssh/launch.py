@@ -24,21 +24,25 @@ from msgspec.structs import replace
 
 from meshcut import checkpoint
 from meshcut.checkpoint.locks import in_use
+from meshcut.checkpoint.replication.survivors import Survivors
+from meshcut.checkpoint.storages.directories import ROSTER_FILE, LocalDisks
 from meshcut.deploy.mandate import Mandate, only_submission, refuse_another_run, supersede
-from meshcut.deploy.roles import Report, Submission, coordinators_for, flag_value, say
+from meshcut.deploy.roles import Report, Submission, coordinators_for, flag_value, say, storage_choices
 from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.holdings import Holding, holding_of
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.placement import LogSites
-from meshcut.deploy.ssh.remote import Begin, Orders
+from meshcut.deploy.ssh.remote import Begin, Orders, SetMemberAside
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.deploy.ssh.survey import Survey, ask, ask_noted, only_run, refuse, runs_held
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address, Secret
 from meshcut.runtime.launch.result import exit_code_of_stop
+from meshcut.runtime.launch.survival import Exposure, refuse_unless_survivable
 from meshcut.runtime.os.processes import allow_many_files
 from meshcut.runtime.os.supervisor import Interrupted, Signals
-from meshcut.storage import bucket_url
+from meshcut.runtime.protocol.policy import Policy
+from meshcut.storage import bucket_url, drive_of, is_rehearsal
 
 SETTLE_S = 10.0
 """Once the run is finished, the other hosts get this long to hear of it and exit by themselves."""
@@ -85,7 +89,8 @@ class Launch:
         self._coordinators = {host: str(Address(facts.address, facts.port)) for host, facts in leaders}
         self._listening = list(self._coordinators.values())
         """The same addresses, in the one list that the orders of etcd's members hold."""
-        self._domains = {} if has_domains else _domains_of_guests(found)
+        self._true_domains = _failure_domains(found)
+        self._domains = _domains_to_declare(found, self._true_domains, has_domains)
         refuse(found.lacks_to_start(wishes.files, (), has_domains))
 
         self._earlier = earlier = HostedRun.read(run_dir)
@@ -95,7 +100,14 @@ class Launch:
         has_runs = any(disk.has_runs for disk in sites.disks.values())
         self._is_new = not (self._run_id or has_runs or (earlier and not sites.disks))
         runs_etcd = bool(found.has_local_disks or noted or sites.disks) and not wishes.labs_etcd
-        members = sites.choose(may_found=self._is_new, adds_hosts=True) if runs_etcd else ()
+        self._loss = ""
+        """Why etcd cannot start again, if the log is to be restored into a new one."""
+        try:
+            members = sites.choose(may_found=self._is_new, adds_hosts=True) if runs_etcd else ()
+        except BadInput as problem:
+            if not sites.have_log_copies:
+                raise
+            self._loss, members = str(problem), sites.afresh()
         refuse(found.lacks_to_start(wishes.files, [member.host for member in members], has_domains))
         if wishes.labs_etcd:
             refuse_another_run(checkpoint.storage_of(run_dir, wishes.labs_etcd), self._run_id)
@@ -128,31 +140,89 @@ class Launch:
             return
         run = None
         if note.has_labs_etcd:
-            run = self._checked(plan((), ()))
+            planned = plan(self._flags_for(note), ())
+            run = self._checked(planned, checkpoint.open_log(note.run_dir, self._wishes.labs_etcd, skip_damaged=True))
         elif self._is_new or not note.members:
             with tempfile.TemporaryDirectory() as scratch:
-                run = self._checked(plan(note.etcd_flags, ["--run-dir", scratch, "--rehearsal"]))
+                run = self._checked(plan(self._flags_for(note), ["--run-dir", scratch, "--rehearsal"]))
         with only_submission(note.run_dir):
             if HostedRun.read(note.run_dir) != self._earlier:
                 raise BadInput(f"Another submission has used {note.run_dir} meanwhile. Run the command again.")
             Secret.read_or_create(note.secret_file)
-            note = note if self._is_new else self._with_members_spread(note)
+            if self._loss:
+                self._give_up_etcd(note)
+            elif not self._is_new:
+                note = self._with_members_spread(note)
             with self._running_etcd(note):
-                run = run or self._checked(plan(note.etcd_flags, [*note.etcd_flags, "--secret-file", note.secret_file]))
+                if run is None:
+                    planned = plan(self._flags_for(note), [*self._flags_for(note), "--secret-file", note.secret_file])
+                    run = self._checked(planned, checkpoint.open_log(note.run_dir, note.etcd, skip_damaged=True))
                 with self._begun(note.etcd if note.members else self._wishes.labs_etcd) as mandate:
                     self._note = replace(note, run_id=mandate.run_id)
                     _with_hosts(self._note, self._earlier.hosts if self._earlier else ()).write()
                     if note.has_labs_etcd:
                         checkpoint.storage_of(note.run_dir, self._wishes.labs_etcd).remember()
+                    self._write_roster(note)
                     yield run, mandate
 
-    def _running_etcd(self, note: HostedRun) -> contextlib.AbstractContextManager[None]:
+    def _flags_for(self, note: HostedRun) -> list[str]:
+        """Returns the flags that `train` gets besides the user's. One domain can still outlast a host."""
+        keeps_two = len(self._true_domains) == 1 and storage_choices(self._wishes.arguments) == {"survive": 0}
+        return [*note.etcd_flags, *["--copies", "2"] * keeps_two]
+
+    def _write_roster(self, note: HostedRun) -> None:
+        """Tells whoever may have to restore the log which hosts can have confirmed a commit, spares included."""
+        if note.members:
+            facts = self._survey.facts
+            roster = {host.name: "" for host in (self._earlier.hosts if self._earlier else ())}
+            for host in self._hosts:
+                roster[host.name] = (
+                    self._domains.get(host) or (facts[host].domain if host in facts else "") or host.name
+                )
+            checkpoint.storage_of(note.run_dir, note.etcd).write_file(ROSTER_FILE, json.dumps(roster).encode())
+
+    @contextlib.contextmanager
+    def _survivors(self, note: HostedRun) -> Iterator[tuple[Survivors, int | None]]:
+        """Yields the hosts' copies of the log, and the step that the user has named, if any."""
+        step = flag_value(self._wishes.arguments, "--from-step") or ""
+        expected = [host.name for host in (self._earlier.hosts if self._earlier else ())]
+        with note.offering(self._survey.facts) as servers:
+            storage, secret = LocalDisks(note.run_dir, note.etcd), Secret.read(note.secret_file)
+            with contextlib.closing(Survivors(storage, secret, servers, expected, self._run_id)) as survivors:
+                try:
+                    yield survivors, int(step) if step.isdecimal() else None
+                except checkpoint.Unreachable as problem:
+                    advice = "List those hosts too. To do without them, first submit with --from-step N --steps N."
+                    lines = self._loss or "etcd has lost entries of the run's commit log.", str(problem)
+                    raise BadInput("\n".join([*lines, *[advice] * bool(survivors.heard)])) from None
+
+    def _give_up_etcd(self, note: HostedRun) -> None:
+        """Clears the way for a new etcd, once the copies are known to have every confirmed commit."""
+        with self._survivors(note) as (survivors, step):
+            self._check_survival(survivors.open_certain_log(step))
+        say(f"too little of etcd is left, so a new one begins on {', '.join(one.host.name for one in note.members)}.")
+        for host in self._sites.disks:
+            with Call(host, SetMemberAside(note.run_dir)) as call:
+                if not call.answer(bool, ANSWER_PATIENCE_S):
+                    raise MeshcutError(f"{host.name} cannot rename {note.run_dir}/etcd: {call.last_words}")
+
+    @contextlib.contextmanager
+    def _running_etcd(self, note: HostedRun) -> Iterator[None]:
         """A member may be replaced before the run can be checked, so the earlier note must lead to it from now on."""
         if self._earlier and set(note.members) - set(self._earlier.members):
             moved = replace(self._earlier, run_dir=note.run_dir, members=note.members)
             self._earlier = _with_hosts(moved, [member.host for member in note.members])
             self._earlier.write()
-        return note.running_etcd(self._sites.is_running, self._is_new, self._wishes.grace_s, self._listening)
+        founds = self._is_new or bool(self._loss)
+        with note.running_etcd(self._sites.is_running, founds, self._wishes.grace_s, self._listening):
+            if note.is_behind(self._survey.facts):
+                with self._survivors(note) as (survivors, step):
+                    latest = survivors.restore(step).latest
+                reached = f"step {latest.step}" if latest else "no commit"
+                say(f"the commit log is back, with {reached}, from its copies on {', '.join(survivors.heard)}.")
+            if note.members:
+                refuse_another_run(checkpoint.storage_of(note.run_dir, note.etcd), note.run_id)
+            yield
 
     def _with_members_spread(self, note: HostedRun) -> HostedRun:
         """Moves members of etcd that share a failure domain to free ones, one at a time."""
@@ -178,10 +248,25 @@ class Launch:
                 raise BadInput(f"{first.name} cannot begin the run: {call.last_words}")
             yield mandate
 
-    def _checked(self, run: Submission) -> Submission:
+    def _check_survival(self, log: checkpoint.CommitLog | None, workers: int | None = None) -> None:
+        """Refuses hosts whose disks could not keep the run. Guests of this very machine make a run on one machine."""
+        found, policy = self._survey, Policy.of(log.run if log else None)
+        if found.has_local_disks and not is_rehearsal():
+            domains = None if self._are_guests_here else tuple(self._true_domains)
+            policy = policy.choosing(storage_choices(self._wishes.arguments))
+            refuse_unless_survivable(policy, Exposure(found.run_dir, True, domains, workers))
+
+    @property
+    def _are_guests_here(self) -> bool:
+        found = self._survey
+        drives = {facts.drives.get(found.run_dir) for facts in found.facts.values() if not facts.domain}
+        return bool(self._domains) and drives == {drive_of(found.run_dir)}
+
+    def _checked(self, run: Submission, log: checkpoint.CommitLog | None = None) -> Submission:
         if len(self._survey.facts) < run.fewest_machines:
             refuse(iter(self._survey.silent.items()))
         check_count(run, len(self._hosts))
+        self._check_survival(log, run.workers)
         refuse(self._survey.lacks_to_train(run))
         return run
 
@@ -207,8 +292,8 @@ class Launch:
                 moves[connection.host] = report.free_address
             ends.put((connection, report))
 
-        for risk in filter(None, self._risks()):
-            say(f"warning: {risk}")
+        if len(self._true_domains) == 1:
+            say(f"warning: all hosts keep {run.run_dir} in {min(self._true_domains)}. Its loss would take the run.")
         spares = max(len(self._hosts) - run.machines, 0)
         place = "their own disks" if self._survey.has_local_disks else run.run_dir
         say(f"starting on {len(self._hosts)} hosts, {spares} of them spare, with the commits in {place}.")
@@ -239,15 +324,6 @@ class Launch:
             )
         return conclusion(end, reports)
 
-    def _risks(self) -> Iterator[str]:
-        if self._note:
-            yield self._sites.describe_risk(self._note.members)
-        if self._domains and self._survey.guests == [self._survey.hosts]:
-            yield (
-                f"all hosts keep {self._wishes.run_dir} on one drive, so its loss would take every commit. "
-                "Add hosts with drives of their own, or use a bucket."
-            )
-
 
 def _identify(found: Survey, earlier: HostedRun | None) -> str:
     """Returns the id of the run that the hosts, the note and this machine know at the path, or "" if none does."""
@@ -270,11 +346,21 @@ def _identify(found: Survey, earlier: HostedRun | None) -> str:
     return only_run(run_dir, holders)
 
 
-def _domains_of_guests(found: Survey) -> dict[Host, str]:
-    """Returns one failure domain for the hosts of each drive. If there is no other drive, each host must do for one."""
-    if found.guests == [found.hosts]:
+def _failure_domains(found: Survey) -> dict[str, list[Host]]:
+    """Returns the hosts of each failure domain, by that domain's name in a message. Shared storage has none."""
+    domains: dict[str, list[Host]] = {}
+    drives = {host: f"one drive of {hosts[0].name}" for hosts in found.guests for host in hosts}
+    for host, facts in found.facts.items() if found.has_local_disks else ():
+        name = f"the failure domain {facts.domain}" if facts.domain else drives.get(host, host.name)
+        domains.setdefault(name, []).append(host)
+    return domains
+
+
+def _domains_to_declare(found: Survey, domains: Mapping[str, Sequence[Host]], has_domains: bool) -> dict[Host, str]:
+    """Returns one failure domain for the hosts of each drive. With only one domain, each host must do for one."""
+    if len(domains) == 1:
         return {host: host.name for host in (*found.hosts, *found.silent)}
-    return {host: f"drive-of-{hosts[0].name}" for hosts in found.guests for host in hosts}
+    return {} if has_domains else {host: f"drive-of-{hosts[0].name}" for hosts in found.guests for host in hosts}
 
 
 def _with_hosts(note: HostedRun, hosts: Sequence[Host]) -> HostedRun:

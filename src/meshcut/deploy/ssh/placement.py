@@ -11,8 +11,9 @@ from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
-from meshcut.deploy.ssh.holdings import ETCD_PORTS, MemberDisk
+from meshcut.deploy.ssh.holdings import ETCD_PORTS, Holding, MemberDisk
 from meshcut.deploy.ssh.hosts import Host
 from meshcut.deploy.ssh.remote import Facts
 from meshcut.errors import BadInput
@@ -48,6 +49,11 @@ class LogSites:
     def is_running(self) -> bool:
         """Whether another command is running most of the members."""
         return sum(disk.is_running for disk in self.disks.values()) > ETCD_MEMBERS // 2
+
+    @property
+    def have_log_copies(self) -> bool:
+        """Whether any host has a copy of the log, which may outlast etcd."""
+        return any(facts.holdings[self.run_dir].has_log_copy for facts in self.facts.values())
 
     def choose(self, may_found: bool, adds_hosts: bool) -> tuple[Member, ...]:
         """Returns the members, or raises BadInput if they could not start. Only a submission `adds_hosts`."""
@@ -90,15 +96,16 @@ class LogSites:
         address = self._free_address(free[0], "", Address.parse(crowded[-1].address).port)
         return tuple(Member(free[0], address) if one is crowded[-1] else one for one in members)
 
-    def describe_risk(self, members: Sequence[Member]) -> str:
-        """Says that one failure domain has most of the members, if one has."""
-        for domain, count in self._domains([one.host for one in members]).items():
-            if count > ETCD_MEMBERS // 2:
-                return (
-                    f"{count} of etcd's {ETCD_MEMBERS} members are in the failure domain {domain}, so its loss would "
-                    "take the commit log. To survive that, submit the run to hosts of three domains."
-                )
-        return ""
+    def afresh(self) -> tuple[Member, ...]:
+        """Returns the members of a new cluster, on ports at which no member of the lost one would look for them."""
+        if any(disk.is_running for disk in self.disks.values()):
+            raise BadInput(f"Another command is still running what is left of etcd in {self.run_dir}. Stop that first.")
+        used = {Address.parse(address).port for address in (*self._addresses(), *(one.address for one in self.noted))}
+        bare = {
+            host: replace(facts, holdings={self.run_dir: Holding()}, taken_ports=facts.taken_ports | used)
+            for host, facts in self.facts.items()
+        }
+        return LogSites(self.run_dir, bare).choose(may_found=True, adds_hosts=True)
 
     def _voters(self) -> dict[Host, str]:
         """Returns the hosts of the best log's voters, in the user's order, with the addresses that it has for them."""
@@ -157,7 +164,8 @@ class LogSites:
             "List at least two of them in --hosts, and a third host that is up. If the run has used a lab's etcd, give "
             "that --etcd again. For a new run, choose another --run-dir."
         )
-        raise BadInput("\n".join(["Too few of the hosts that keep the run's commit log are at hand:", *lines, advice]))
+        lines += [] if self.have_log_copies else [advice]
+        raise BadInput("\n".join(["Too few of the hosts that keep the run's commit log are at hand:", *lines]))
 
     def _domain(self, host: Host) -> str:
         return self.facts[host].domain or host.name

@@ -30,7 +30,7 @@ from meshcut.checkpoint.locks import open_lock_file
 from meshcut.deploy import roles
 from meshcut.deploy.mandate import Mandate, only_submission, supersede
 from meshcut.deploy.roles import Report
-from meshcut.deploy.ssh.holdings import Holding, holding_of, taken_etcd_ports
+from meshcut.deploy.ssh.holdings import Holding, holding_of, set_member_aside, taken_etcd_ports
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.submitted import SubmittedCode
 from meshcut.permissions import make_own_directory
@@ -65,6 +65,12 @@ class Begin(msgspec.Struct, frozen=True, tag=True):
 
     The answer is a `Mandate`.
     """
+
+    run_dir: str
+
+
+class SetMemberAside(msgspec.Struct, frozen=True, tag=True):
+    """Has a host give up the member of etcd in a run's directory. The answer is True."""
 
     run_dir: str
 
@@ -283,13 +289,18 @@ def _answer(answer: object) -> None:
 def main() -> None:
     """Carries out the one request. A shell that is not interactive has a short PATH, so the environment's is added."""
     os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
-    match msgspec.json.decode(sys.stdin.buffer.readline() or b"null", type=Question | Mark | Begin | Orders | None):
+    match msgspec.json.decode(
+        sys.stdin.buffer.readline() or b"null", type=Question | Mark | Begin | SetMemberAside | Orders | None
+    ):
         case Question() as question:
             _answer(_facts(question))
         case Mark() as mark:
             _keep_mark(mark)
         case Begin(run_dir):
             _begin(run_dir)
+        case SetMemberAside(run_dir):
+            set_member_aside(run_dir)
+            _answer(True)
         case Orders() as orders:
             _answer(True)  # The login is through.
             _answer(_run(orders))

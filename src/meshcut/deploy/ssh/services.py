@@ -10,15 +10,16 @@ import contextlib
 import os
 import queue
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Damaged, Disk, Etcd, LogUnavailable, Unreachable, storage_of
+from meshcut.checkpoint import Damaged, Disk, Etcd, LogUnavailable, LostLog, Unreachable, storage_of
 from meshcut.checkpoint.disk import publish
+from meshcut.checkpoint.storages.directories import LocalDisks
 from meshcut.deploy.mandate import refuse_another_run
 from meshcut.deploy.roles import COORDINATORS, Report, is_listening, say
 from meshcut.deploy.ssh import survey
@@ -153,8 +154,24 @@ class HostedRun(msgspec.Struct, frozen=True):
         with self.serving("etcd", commands, is_up, **more) as connections:
             for each in connections:
                 each.orders = replace(each.orders, arguments=[one for one in each.orders.arguments if one != "--new"])
-            refuse_another_run(storage_of(self.run_dir, self.etcd), self.run_id)
             yield
+
+    def is_behind(self, facts: Mapping[Host, Facts]) -> bool:
+        """Returns whether etcd, which must be running, lacks entries that these hosts have seen and have copies of."""
+        holdings = [each.holdings[self.run_dir] for each in facts.values()]
+        if not (self.members and any(held.has_log_copy for held in holdings)):
+            return False
+        extent = LocalDisks(self.run_dir, self.etcd).etcd_as_it_is().extent
+        return not extent.length or any(held.extent.exceeds(extent) for held in holdings)
+
+    @contextlib.contextmanager
+    def offering(self, facts: Mapping[Host, Facts]) -> Iterator[list[Address]]:
+        """Has those of these hosts that hold the run offer their disks during the block, and yields the addresses."""
+        holders = {host: each for host, each in facts.items() if each.holdings[self.run_dir].runs}
+        servers = {host: Address(each.address, each.port) for host, each in holders.items()}
+        commands = {host: ["serve", self.run_dir, "--listen", str(address)] for host, address in servers.items()}
+        with self.serving("`meshcut serve`", commands, lambda: all(is_listening(str(at)) for at in servers.values())):
+            yield list(servers.values())
 
     def orders(self, host: Host, arguments: list[str], **more: Any) -> Orders:
         """Returns the orders that run one of Meshcut's commands on a host, with the run's secret and settings."""
@@ -208,12 +225,17 @@ class FoundRun(msgspec.Struct, frozen=True):
     def status(self) -> str:
         """Returns the JSON of `meshcut status` from a coordinator's host, since those have the whole history."""
         problem = "".join(f"\n  {host.name} {why}" for host, why in self.silent.items())
-        with self._with_log() as note:
-            arguments = ["status", note.run_dir, "--json", *note.etcd_flags]
+        with contextlib.ExitStack() as stack:
+            note, loss = stack.enter_context(self._with_log())
+            arguments, secret_flag = ["status", note.run_dir, "--json", *note.etcd_flags], "--etcd-tls"
+            if loss:
+                say(f"{loss}\nSo the log is read from the hosts' copies of it.")
+                servers = stack.enter_context(note.offering(self.facts))
+                arguments, secret_flag = [*arguments, "--from", ",".join(map(str, servers))], "--secret-file"
             hosts = self._holders() or (list(self.facts) if note.members else [])
             hosts.sort(key=lambda host: not self.facts[host].holdings[note.run_dir].is_live)
             for host in hosts[: COORDINATORS + 1]:
-                with Call(host, note.orders(host, arguments, secret_flag="--etcd-tls")) as call:
+                with Call(host, note.orders(host, arguments, secret_flag=secret_flag)) as call:
                     if (report := call.answer(Report, 2 * ANSWER_PATIENCE_S)) and report.result:
                         return report.result
                 problem += f"\n  {host.name}: {call.last_words}"
@@ -228,15 +250,15 @@ class FoundRun(msgspec.Struct, frozen=True):
             raise BadInput(f"{run_dir} is on the hosts' file system. Export it on {self.note.hosts[0].name}.")
         for host, why in self.silent.items():
             say(f"{host.name} {why}")
-        servers = {host: Address(self.facts[host].address, self.facts[host].port) for host in self._holders()}
-        commands = {host: ["serve", run_dir, "--listen", str(address)] for host, address in servers.items()}
-
-        def are_up() -> bool:
-            return all(is_listening(str(address)) for address in servers.values())
-
-        with self._with_log() as note, note.serving("`meshcut serve`", commands, are_up):
+        with self._with_log() as (note, loss), note.offering(self.facts) as servers:
+            lost_log = LostLog(note.run_id, [host.name for host in note.hosts], loss) if loss else None
             try:
-                yield {"etcd": note.etcd, "secret": Secret.read(note.secret_file), "servers": list(servers.values())}
+                yield {
+                    "etcd": note.etcd,
+                    "secret": Secret.read(note.secret_file),
+                    "servers": servers,
+                    "lost_log": lost_log,
+                }
             except Damaged:
                 if not self.silent:
                     raise
@@ -247,11 +269,23 @@ class FoundRun(msgspec.Struct, frozen=True):
         return [host for host, facts in self.facts.items() if facts.holdings[self.note.run_dir].runs]
 
     @contextlib.contextmanager
-    def _with_log(self) -> Iterator[HostedRun]:
+    def _with_log(self) -> Iterator[tuple[HostedRun, str]]:
+        """Has etcd running, and yields the note with its members. If only copies have the log, it also says why."""
         note, sites = self.note, LogSites(self.note.run_dir, self.facts, self.note.members)
         with contextlib.ExitStack() as stack:
             with no_refusals():  # No flag of `status` or `export` is at fault.
-                if note.members:
-                    note = replace(note, members=sites.choose(may_found=False, adds_hosts=False))
-                stack.enter_context(note.running_etcd(sites.is_running))
-            yield note
+                loss = ""
+                try:
+                    if note.members:
+                        note = replace(note, members=sites.choose(may_found=False, adds_hosts=False))
+                except BadInput as problem:
+                    if not sites.have_log_copies:
+                        raise
+                    loss = str(problem)
+                if note.members and not loss:
+                    stack.enter_context(note.running_etcd(sites.is_running))
+                    if note.is_behind(self.facts):
+                        loss = "etcd has lost entries of the run's commit log."
+                    else:
+                        refuse_another_run(storage_of(note.run_dir, note.etcd), note.run_id)
+            yield note, loss

@@ -1,6 +1,5 @@
 """Chooses a command's policy, so that a resume which leaves out a flag goes on as the run was started."""
 
-import msgspec
 from msgspec import UNSET
 
 from meshcut import checkpoint
@@ -12,12 +11,12 @@ from meshcut.runtime.protocol.policy import Policy
 def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Policy, list[str]]:
     """Returns the policy, and the flags that were left out and are taken from the run and not from the defaults."""
     flags = [field for field in Policy.__struct_fields__ if field != "lifted_bars"]
-    asked = {field: getattr(cluster if field == "copies" else training, field) for field in flags}
+    asked = {field: getattr(cluster if field in ("copies", "survive") else training, field) for field in flags}
     given = {field: value for field, value in asked.items() if value is not UNSET}
     remembered, default = Policy.of(log.run), Policy()
     inherited = [name for name in asked if name not in given and getattr(remembered, name) != getattr(default, name)]
     given["lifted_bars"] = tuple(dict.fromkeys((*remembered.lifted_bars, *_lifted_bars(training, cluster, log))))
-    return msgspec.structs.replace(remembered, **given), [remembered.describe(field) for field in inherited]
+    return remembered.choosing(given), [remembered.describe(field) for field in inherited]
 
 
 def _lifted_bars(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Bar, ...]:

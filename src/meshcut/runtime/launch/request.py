@@ -273,6 +273,10 @@ class Cluster:
     """Whether the log's name was derived from the directory, so that with standbys another run could have it too."""
     copies: int | UnsetType = UNSET
     """The number of failure domains that keep each shard, with etcd. By default the run's earlier value, or else 2."""
+    # With 0, a run on several machines may use storage that one loss would take. It is 1 because commits cannot be
+    # replaced. Give 0 for a run that may be lost (journal/survival.md).
+    survive: int | UnsetType = UNSET
+    """How many failure domains a run on several machines must outlast. By default the run's value, or else 1."""
     failure_domain: str | None = None
     """With etcd, what this machine's disk fails together with, such as a rack. By default its host, if it is local."""
     drain_wait_s: float = Timing().drain_s
@@ -315,6 +319,10 @@ class Cluster:
         storage.refuse_url(self.secret_file or "")  # Whoever can read a bucket must not be able to join its run.
         if self.copies is not UNSET and not 1 <= self.copies <= sys.maxsize:
             raise BadInput(f"--copies is {self.copies}. It must be at least 1, and fit in 64 bits.")
+        if self.survive is not UNSET and not 0 <= self.survive < sys.maxsize:
+            raise BadInput(
+                f"--survive is {self.survive}. Give the number of failure domains that may be lost, 0 or more."
+            )
         if self.failure_domain is not None and not self.failure_domain.strip():
             raise BadInput("--failure-domain is empty. Name what this machine fails together with, such as its rack.")
         if self.on_sigterm not in ON_SIGTERM:

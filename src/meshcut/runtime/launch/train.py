@@ -44,6 +44,7 @@ from meshcut.runtime.launch.run_record import (
     open_run_log,
     record_run,
 )
+from meshcut.runtime.launch.survival import Exposure, refuse_unless_survivable
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
@@ -136,8 +137,13 @@ def located(training: Training, cluster: Cluster | None) -> tuple[Training, Clus
     return training, dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
 
 
-def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) -> tuple[Bundle, list[str]]:
-    """Returns the compiled job and its source files, or refuses as `train` would. It starts and changes nothing."""
+def preview(
+    training: Training, cluster: Cluster, say: Callable[[str], None], workers: int | None = None
+) -> tuple[Bundle, list[str]]:
+    """Returns the compiled job and its source files, or refuses as `train` would. It starts and changes nothing.
+
+    A launcher says how many `workers` each of its machines will have.
+    """
     from meshcut.backends.accelerator.drivers import require_closed_ports
     from meshcut.runtime.launch.plans import certify_smaller
     from meshcut.runtime.launch.prepare import prepare_run
@@ -150,6 +156,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None]) ->
     _check_etcd_name(training, cluster, claims=False)
     prepared = prepare_run(training, cluster, training.job_source, say)
     require_closed_ports(prepared.program.bundle)
+    _check_survival(training, dataclasses.replace(cluster, workers=workers or cluster.workers), prepared)
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
         for result in certify_smaller(prepared.program, plans.recipe, orders):
             say(describe_cost(result.figures))
@@ -378,6 +385,7 @@ def _check(
     welcomes.result()  # Whoever answers has recorded its run, which may be this very change.
     if cluster.has_standbys and is_overtaken(open_run_log(training, cluster), prepared):
         prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
+    _check_survival(training, cluster, prepared)
     if workers := cluster.local_workers(training):
         check_devices(prepared.program.bundle, workers)
     for welcome in welcomes.result():
@@ -385,6 +393,18 @@ def _check(
     if welcomes.result() and (running := open_run_log(training, cluster).run) and running.key != prepared.run.key:
         raise BadInput("Another of the --coordinators is running this run as it is. Stop it before changing the run.")
     return prepared
+
+
+def _must_survive(training: Training, cluster: Cluster, prepared: PreparedRun) -> bool:
+    """Returns whether the run is held to --survive, as a plain one on one machine is not."""
+    return bool(prepared.policy.survive) and cluster.needs_other_machines(training) and not cluster.rehearsal
+
+
+def _check_survival(training: Training, cluster: Cluster, prepared: PreparedRun) -> None:
+    if _must_survive(training, cluster, prepared):
+        is_new = open_run_log(training, cluster).latest_at is None
+        exposure = Exposure.of(cluster.storage(training.run_dir), prepared.run.schema, is_new)
+        refuse_unless_survivable(prepared.policy, exposure)
 
 
 def _check_etcd_name(training: Training, cluster: Cluster, claims: bool) -> None:
@@ -414,12 +434,13 @@ def _record(
         prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     (storage := cluster.storage(training.run_dir)).claim(log.identity)
     keep_export_description(storage, prepared, reporter.note)
-    if training.from_step is None and (loss := last_seen.describe_loss(training.run_dir, log)):
-        reporter.note(loss)
+    if training.from_step is not None:
+        last_seen.forget(training.run_dir)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)
-    return prepared.for_run(log.run_id), log
+    program = msgspec.structs.replace(prepared.program, needs_reserves=_must_survive(training, cluster, prepared))
+    return dataclasses.replace(prepared, program=program).for_run(log.run_id), log
 
 
 def _timeline_path(training: Training, bundle: Bundle, stack: contextlib.ExitStack) -> str | None:

@@ -1,6 +1,7 @@
 """The choices that a run remembers in its commit log, where every command and every leader finds them."""
 
-from typing import Literal
+from collections.abc import Mapping
+from typing import Any, Literal
 
 import msgspec
 
@@ -24,6 +25,7 @@ class Policy(msgspec.Struct, frozen=True):
     stall_limit_s: float = STALL_LIMIT_S
     longest_operation_s: float = Timing().deadlock_s
     copies: int = 2
+    survive: int = 1
     audit: float = DEFAULT_SHARE
     min_workers: int | None = None
     shrink_after_s: float = SHRINK_AFTER_S
@@ -34,6 +36,13 @@ class Policy(msgspec.Struct, frozen=True):
     def of(run: Run | None) -> "Policy":
         """Returns the policy in a run's record, or the defaults if there is no run yet."""
         return msgspec.convert(run.invocation.policy, Policy) if run else Policy()
+
+    def choosing(self, given: Mapping[str, Any]) -> "Policy":
+        """Returns the policy with a command's choices. A new `survive` brings the copies that it needs, by default."""
+        survive, implied = given.get("survive", self.survive), {}
+        if survive != self.survive:
+            implied["copies"] = max(self.copies, survive + 1) if survive else 1
+        return msgspec.structs.replace(self, **implied | dict(given))
 
     @property
     def kept_commits(self) -> tuple[int | None, int]:

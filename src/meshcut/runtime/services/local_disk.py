@@ -21,7 +21,7 @@ from meshcut.checkpoint import (
     Shards,
     Storage,
 )
-from meshcut.checkpoint.failures import CopyRefused, WrongDirectory
+from meshcut.checkpoint.failures import BadCopy, CopyRefused, WrongDirectory
 from meshcut.checkpoint.locks import allow_pins
 from meshcut.checkpoint.replication.copies import remember_address, remembered_address
 from meshcut.errors import BadInput, MeshcutError
@@ -91,10 +91,14 @@ class LocalDisk:
 
     async def _serve_copies(self, storage: Storage) -> None:
         setup = self._setup
-        with contextlib.suppress(OSError, MeshcutError):  # The disk may be full, and each write claims it anyway.
+        with contextlib.suppress(
+            OSError, MeshcutError, BadCopy
+        ):  # The disk may be full, and each write claims it anyway.
             await asyncio.to_thread(self._shards.claim)
             await asyncio.to_thread(storage.remember)
             await asyncio.to_thread(allow_pins, self._shards.run_dir)
+            if owner := self._shards.owner:
+                await asyncio.to_thread(self._shards.log_copy.enroll, owner.run, setup.machine)
         start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
         noted = None
         with contextlib.suppress(BadInput):  # The log may go on naming the last port, and `meshcut serve` needs that.

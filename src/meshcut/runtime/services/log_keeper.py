@@ -7,24 +7,22 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
+from msgspec.structs import replace
 
 from meshcut.checkpoint import (
-    Checkpoint,
     CommitLog,
     Damaged,
     Fenced,
     Identity,
     LogUnavailable,
     Retained,
-    Run,
     Save,
     SaveFailed,
     WrongDirectory,
     last_seen,
 )
 from meshcut.checkpoint.log.retention import least_room
-from meshcut.checkpoint.receipts import ReceiptWriter
+from meshcut.checkpoint.replication.log_copier import LogCopier
 from meshcut.checkpoint.replication.recount import Census
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import CoordinatorSetup, events_dir_of
@@ -34,6 +32,7 @@ from meshcut.runtime.telemetry.events import append_lines, encode_event
 from meshcut.threads import in_background
 
 NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
+LAST_COPIES_PATIENCE_S = 2.0
 PROGRESS_EVERY_S = 0.5
 TRIES_OF_A_BASE = 10
 """A save whose base cannot be read this often is made again, since one bad sector must not stop all commits."""
@@ -55,8 +54,10 @@ class LogKeeper:
         self._remembering: asyncio.Future[None] | None = None
         self._stages = 0
         """It grows as a commit gets further, which takes a dozen round trips to a bucket."""
-        self._receipts = ReceiptWriter(self._shards)
-        self._last_commit: tuple[Checkpoint, Run] | None = None
+        copied = self._storage.copied_log
+        self._copier = LogCopier(copied, setup.welcome.identity.run, setup.secret) if copied else None
+        self._unconfirmed: tuple[Save, s.Committed] | None = None
+        """A commit that has landed, but whose entry lacks copies. The leader asks for it again."""
         self._unreadable_bases = 0
         self._reported_damage = ""
 
@@ -80,6 +81,8 @@ class LogKeeper:
 
     async def _carry_out(self, request: s.LogRequest) -> s.Event:
         result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+        if self._copier and self._log and not isinstance(result, s.Fenced | s.LogFailed):
+            result = await self._copy(self._copier, self._log, request, result)
         if isinstance(result, s.Committed):
             await self._note(result.log.retained)
             await self._remember(result.log)
@@ -87,12 +90,38 @@ class LogKeeper:
             self._cleanup_thread.submit(self._shards.collect, result.log.retained)
         return result
 
+    async def _copy(self, copier: LogCopier, log: CommitLog, request: s.LogRequest, result: s.Event) -> s.Event:
+        """Has the machines copy the log, and returns the answer as far as those copies bear it out."""
+        if isinstance(request, s.RecordPlacement | s.RecordHeirs) and log.own_placement:
+            copier.place(log.own_placement)
+        copier.offer(log.extent, log.recent_writes)
+        is_owed = copier.confirmed < log.extent.committed
+        match result:
+            case s.Committed() if shortfall := await copier.confirm(self._is_running):
+                assert isinstance(request, s.WriteCommit)
+                self._unconfirmed, log.is_in_doubt = (Save(log.generation, request.step), result), True
+                return s.CopiesUnconfirmed(shortfall.rank, shortfall.reason)
+            case s.Committed():
+                log.is_in_doubt = False
+            case s.Placed(checkpoint) if checkpoint and is_owed and await copier.confirm():
+                return replace(result, checkpoint=replace(checkpoint, is_confirmed=False))
+            case s.RolledBack():
+                await copier.confirm(self._is_running)
+            case s.HeirsRecorded():
+                await copier.settle()
+        state = getattr(result, "log", None)
+        if isinstance(state, s.LogState) and copier.confirmed < log.extent.committed:
+            return replace(result, log=replace(state, retained=replace(state.retained, is_confirmed=False)))
+        return result
+
     def discard(self, save: Save) -> None:
         """Starts deleting a save that has failed."""
         self._cleanup_thread.submit(self._shards.discard, save)
 
     async def close(self) -> None:
-        """Waits for the deletions that have been started."""
+        """Waits for the deletions that have been started, and briefly for the last copies of the log."""
+        if self._copier:
+            await self._copier.settle(LAST_COPIES_PATIENCE_S)
         await asyncio.to_thread(self._cleanup_thread.shutdown)
 
     def open(self) -> CommitLog:
@@ -165,17 +194,19 @@ class LogKeeper:
             self._storage.confirm_log(self._shards)
             if isinstance(request, s.WriteCommit) and (refusal := self._check_shards(log, request)):
                 if isinstance(refusal, s.ShardMissing) and self._storage.is_shared:
-                    return msgspec.structs.replace(refusal, is_latest_lost=self._is_latest_lost(log))
+                    return replace(refusal, is_latest_lost=self._is_latest_lost(log))
                 return refusal
             if isinstance(request, s.WriteCommit) and self._storage.is_shared:
                 room = least_room(request.room, self._shards.room([Save(log.generation, request.step)]))
-                request = msgspec.structs.replace(request, room=room)
+                request = replace(request, room=room)
+            if isinstance(request, s.WriteCommit) and self._unconfirmed:
+                save, landed = self._unconfirmed
+                if save == Save(log.generation, request.step):
+                    return replace(landed, log=self._dated(log, landed.log, time.time()))
             asked_at, result = time.time(), self._answer(log, request)
             self._shards.owner = log.identity
-            if isinstance(result, s.Committed) and not self._storage.is_shared:
-                self._last_commit = log.last_written
             if isinstance(result, s.GenerationBegun | s.Committed):
-                return msgspec.structs.replace(result, log=self._dated(log, result.log, asked_at))
+                return replace(result, log=self._dated(log, result.log, asked_at))
             return result
         except Fenced:
             return s.Fenced()
@@ -195,21 +226,15 @@ class LogKeeper:
                 log.confirm_lead()
             except (LogUnavailable, OSError):
                 led_at = asked_at
-        return msgspec.structs.replace(state, led_at=led_at)
+        return replace(state, led_at=led_at)
 
     async def _note(self, retained: Retained) -> None:
         """Notes a commit beside the shards before it is reported, so that a log which loses its entry is found out.
 
         A run whose log is in etcd does not need this disk, and so does not wait for one that is stuck.
         """
-        last_commit = self._last_commit
-
-        def note() -> None:
-            self._shards.note_log_extent(retained.extent)
-            if last_commit:
-                self._receipts.write(*last_commit, retained)
-
         if self._noting is None or self._noting.done():
+            note = functools.partial(self._shards.note_log_extent, retained.extent)
             self._noting = asyncio.wrap_future(in_background(note, "note"))
             await asyncio.wait([self._noting], timeout=None if self._storage.is_shared else NOTE_PATIENCE_S)
 

@@ -151,7 +151,7 @@ class Worker(Participant):
                 self._agent_link.record("damaged", {"step": save.step, "reason": reason})
 
         open_reader = partial(self._shards.reader, secret=self._setup.secret)
-        return Confirmation(self._shards, writer, latest, open_reader, report_damage)
+        return Confirmation(self._shards, writer, latest, open_reader, report_damage, self._program.needs_reserves)
 
     def _confirm(self, generation: int, confirmation: Confirmation, request: m.Confirm) -> None:
         def answer(error: str) -> None:

@@ -93,7 +93,8 @@ def explain_lack(sites: Sequence[Site], copies: int) -> str:
         return text
     return (
         f"{text}. For a trial on one host, {HOW_TO_REHEARSE}, for every agent. "
-        "Agents that do not fail together can each be given a --failure-domain"
+        "Agents that do not fail together can each be given a --failure-domain. A run that need not survive the loss "
+        "of one can be given --survive 0 --copies 1"
     )
 
 

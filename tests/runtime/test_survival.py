@@ -1,0 +1,102 @@
+"""A run on several machines outlasts the loss of a failure domain, or its user has said that it need not."""
+
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+from safetensors.numpy import load_file
+
+import meshcut as api
+from meshcut.deploy.roles import MESHCUT, is_listening
+from meshcut.errors import BadInput
+from meshcut.rpc import Secret
+from meshcut.runtime.launch.survival import Exposure, refuse_unless_survivable
+from meshcut.runtime.protocol.policy import Policy
+from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.checkpoint.support import meshcut, meshcut_json
+from tests.runtime.commands import JOB, Command, eventually, train
+from tests.support.needs import needs_etcd
+from tests.support.ports import free_ports
+
+
+@pytest.mark.parametrize(
+    ("given", "exposure", "advice"),
+    [
+        ({}, Exposure("run", True, ("a", "b"), 2), None),
+        ({}, Exposure("run", True, ("one drive of a",), 2), "only in one drive of a"),
+        ({}, Exposure("run", True, ("a", "b"), 1), "larger mesh"),
+        ({"copies": 1}, Exposure("run", True), "Give --copies 2"),
+        ({"copies": 1}, Exposure("run", False), None),
+        ({"survive": 2}, Exposure("run", True, ("a", "b", "c"), 4), None),
+        ({"survive": 2}, Exposure("run", True, ("a", "b"), 4), "give --survive 1"),
+        ({}, Exposure("run", False, state_bytes=100, free_bytes=200), None),
+        ({}, Exposure("run", False, state_bytes=100, free_bytes=199), "one more whole save"),
+    ],
+)
+def test_what_is_refused(given, exposure, advice):
+    with pytest.raises(BadInput, match=advice) if advice else contextlib.nullcontext():
+        refuse_unless_survivable(Policy().choosing(given), exposure)
+    refuse_unless_survivable(Policy().choosing(given | {"survive": 0}), exposure)
+
+
+def test_survive_brings_its_copies_only_when_it_changes():
+    assert Policy().choosing({"survive": 0}).copies == 1
+    assert Policy(copies=2, survive=0).choosing({"survive": 0}).copies == 2
+    assert Policy(copies=1, survive=0).choosing({"survive": 1}).copies == 2
+    assert Policy(copies=3, survive=0).choosing({"survive": 1}).copies == 3
+
+
+def test_python_refuses_several_machines_with_no_room_and_changes_nothing(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("from meshcut.checkpoint import Disk\nDisk.free_bytes = lambda *_: 10")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    several = {"listen": f"127.0.0.1:{free_ports(1)}", "secret_file": tmp_path / "secret", "workers": 1}
+    options = {"mesh": {"data": 2, "model": 1}, "steps": 1, "run_dir": tmp_path / "run"}
+    with pytest.raises(BadInput, match="--survive 0"):
+        api.train(JOB, cluster=api.Cluster(rehearsal=False, **several), **options)
+    assert not (tmp_path / "run").exists()
+    assert api.train(JOB, cluster=api.Cluster(rehearsal=False), **options).committed_step == 1, "one machine"
+
+
+@needs_etcd
+def test_a_run_that_was_started_by_hand_goes_on_without_its_leader_and_etcd(tmp_path):
+    """Rack 1 has the leader and all of etcd. Only the agent in rack 2 is left."""
+    secret, out, mesh = tmp_path / "secret", tmp_path / "out.safetensors", "data=2,model=1"
+
+    Secret.read_or_create(secret)
+
+    def run_on(leader, other, cluster, steps):
+        address = f"127.0.0.1:{free_ports(1)}"
+
+        def flags(name):
+            return "--secret-file", secret, "--workers", 1, "--machine", name, "--failure-domain", name
+
+        etcd = *cluster.settings(0).flags.split(), "--etcd-name", "run"
+        with (
+            train(tmp_path / leader, *etcd, "--listen", address, *flags(leader), mesh=mesh, steps=steps) as run,
+            Command("agent", "--coordinators", address, *flags(other), run_dir=tmp_path / other) as agent,
+        ):
+            result = run.result()
+            assert agent.process.wait() == 0
+            return result["state_digest"], [event["step"] for event in run.events("resume")]
+
+    with TrialCluster(tmp_path / "first", size=1) as cluster:
+        digest, _ = run_on("one", "two", cluster, 4)
+    shutil.rmtree(tmp_path / "one")
+    served = f"127.0.0.1:{free_ports(1)}"
+    survivor = "--secret-file", secret, "--from", served
+    with contextlib.ExitStack() as stack:
+        server = subprocess.Popen([*MESHCUT, "serve", tmp_path / "two", "--secret-file", secret, "--listen", served])
+        stack.callback(server.wait)
+        stack.callback(server.kill)
+        eventually(lambda: is_listening(served))
+        assert meshcut_json("status", tmp_path / "two", *survivor)["state_digest"] == digest
+        meshcut("export", tmp_path / "two", out, *survivor)
+        assert load_file(out)["count"] == 4
+        with TrialCluster(tmp_path / "second", size=1) as cluster:
+            etcd = cluster.settings(0).flags.split()
+            assert "--from" in meshcut("restore", tmp_path / "two", *etcd, "--secret-file", secret, exit_code=2)
+            assert "with step 4" in meshcut("restore", tmp_path / "two", *etcd, *survivor)
+            digest, resumed = run_on("two", "three", cluster, 8)
+    with train(tmp_path / "undisturbed", "--workers-per-machine", 1, mesh=mesh, steps=8) as run:
+        assert resumed == [4] and run.result()["state_digest"] == digest
