@@ -210,8 +210,9 @@ class Case:
         return peft.PeftModel.from_pretrained(base, folder, is_trainable=is_adalora) if is_adapter else base
 
     def export(self, described, state):
-        if described.problem:
-            raise meshcut.BadInput(described.problem)
+        if described.refusal:
+            raise meshcut.BadInput(described.refusal)
+        assert described.names_a_base == ("adapter_config.json" in described.files), "it has a needless base"
         (folder := self.folder / "exported").mkdir()
         for name, content in described.files.items():
             (folder / name).write_bytes(content)

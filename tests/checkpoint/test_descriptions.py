@@ -70,14 +70,13 @@ def test_a_released_runs_adapter_is_not_exported_onto_a_base_that_it_was_not_tra
 def test_no_base_is_left_out_on_the_word_of_a_released_runs_description(tmp_path):
     (storage := checkpoint.storage_of(tmp_path)).write_file("model.msgpack", msgspec.msgpack.encode(ADAPTER))
     told = []
-    job = mock.Mock(model_folder=lambda: told.append(UNPROVED.get()) or ADAPTER)
+    job = mock.Mock(model_folder=lambda: told.append(set(UNPROVED.get()())) or ADAPTER)
     describe_model(job, None, Beginning(mock.Mock(schema=SCHEMA), record("model.msgpack")), storage)
-    assert told[-1] == SCHEMA.by_name.keys() - ADAPTER.leaves
+    assert told[-1] == SCHEMA.by_name.keys()
 
 
-def test_a_released_runs_base_with_no_checksums_is_refused_only_if_it_has_no_name():
+def test_a_released_runs_base_with_no_checksums_is_refused():
     assert "no file" in find_change_of_base(mock.Mock(), record("model.msgpack"), ADAPTER)
     named = replace(ADAPTER, files={"adapter_config.json": b'{"base_model_name_or_path": "in-a-bin-file"}'})
     reader = mock.Mock(schema=SCHEMA)
-    with pytest.warns(UserWarning, match="params/b"):
-        assert not find_change_of_base(reader, record("model.msgpack"), named)
+    assert "no checksum shows that params/b" in find_change_of_base(reader, record("model.msgpack"), named)

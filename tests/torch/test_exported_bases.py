@@ -84,16 +84,18 @@ def test_an_adapter_gets_its_base_if_a_fork_with_other_leaves_names_another():
         assert exports_its_base(f"on-{base}") == (base == "sft")
 
 
-def test_a_released_runs_adapter_is_not_exported_without_the_base_weights_that_it_trained():
+def unpack_a_released_run():
     """1bebcaf0 has trained LoRA together with the base's LayerNorms."""
     with tarfile.open(Path(__file__).parents[1] / "runtime/old_runs/1bebcaf0-adapter.tar.xz") as archive:
         archive.extractall(filter="data")
+
+
+def test_a_released_runs_adapter_is_not_exported_without_the_base_weights_that_it_trained():
+    unpack_a_released_run()
     with pytest.raises(BadInput, match=r"has changed params/\S+LayerNorm.*--fork-from"):
         meshcut.export("run", "out", huggingface=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A refusal would hit ordinary runs too.")
-@pytest.mark.filterwarnings("ignore:The release")
 def test_a_released_runs_trained_base_with_no_checksums_is_not_left_out(monkeypatch):
     """The same run, with the record that a base in pytorch_model.bin gives."""
 
@@ -101,4 +103,6 @@ def test_a_released_runs_trained_base_with_no_checksums_is_not_left_out(monkeypa
         return find_change_of_base(reader, replace(run, invocation=replace(run.invocation, weights=None)), folder)
 
     monkeypatch.setattr("meshcut.api.exporting.find_change_of_base", unrecorded)
-    test_a_released_runs_adapter_is_not_exported_without_the_base_weights_that_it_trained()
+    unpack_a_released_run()
+    with pytest.raises(BadInput, match=r"no checksum shows that params/.*--fork-from"):
+        meshcut.export("run", "out", huggingface=True)

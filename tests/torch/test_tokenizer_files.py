@@ -8,11 +8,11 @@ import pytest
 
 def files_of(folder):
     pytest.importorskip("torch")
-    from meshcut.frontend.torch.preprocessing import preprocessing_files
+    from meshcut.frontend.torch.preprocessing import Preprocessing
 
     for name in ("model.safetensors", "config.json", "train.py", "notes.txt"):
         (folder / name).write_text("{}")
-    return preprocessing_files(SimpleNamespace(name_or_path=str(folder), config=None), [], None)
+    return Preprocessing(None, {}).files(SimpleNamespace(name_or_path=str(folder), config=None), []).files
 
 
 def test_the_files_that_a_tokenizers_class_reads_and_all_its_templates(tmp_path):

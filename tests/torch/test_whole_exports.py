@@ -91,7 +91,7 @@ def test_an_adapter_gets_its_base_if_that_was_loaded_from_elsewhere_or_was_train
     assert "base/config.json" in whole.files and described("model.safetensors", whole) == whole
 
 
-@pytest.mark.parametrize("change", ["none", "olora", "scaled", "loaded"])
+@pytest.mark.parametrize("change", ["none", "olora", "scaled", "loaded", "rounded"])
 def test_an_adapter_gets_its_base_if_make_has_changed_that(tmp_path, change):
     import peft
     from safetensors.torch import load_file
@@ -99,9 +99,9 @@ def test_an_adapter_gets_its_base_if_make_has_changed_that(tmp_path, change):
 
     sizes = {"num_hidden_layers": 1, "num_attention_heads": 1, "num_key_value_heads": 1, "num_local_experts": 2}
     for name in ("published", "tuned"):
-        MixtralModel(MixtralConfig(vocab_size=8, hidden_size=8, intermediate_size=8, **sizes)).save_pretrained(
-            tmp_path / name
-        )
+        MixtralModel(MixtralConfig(vocab_size=8, hidden_size=8, intermediate_size=8, **sizes)).to(
+            torch.float32 if change == "rounded" else torch.bfloat16
+        ).save_pretrained(tmp_path / name)
 
     def model():
         base = MixtralModel.from_pretrained(tmp_path / "published", dtype=torch.bfloat16).to("cuda").float()
@@ -114,7 +114,7 @@ def test_an_adapter_gets_its_base_if_make_has_changed_that(tmp_path, change):
         )
 
     job = job_of(model, lambda model, x: SimpleNamespace(pooler_output=model(inputs_embeds=x)[0]))
-    assert ("base/config.json" in job.model_folder().files) == (change in ("scaled", "loaded"))
+    assert ("base/config.json" in job.model_folder().files) == (change not in ("none", "olora"))
 
 
 def test_an_adapter_that_saves_only_its_seed_trains_with_pytorchs_own_draws(tmp_path):

@@ -5,6 +5,7 @@ import json
 import jax
 import jax.numpy as jnp
 import numpy as np
+import optax
 import pytest
 
 from meshcut import BadInput, Weights
@@ -140,27 +141,43 @@ def test_a_whole_model_wins_over_the_shards_beside_it_as_in_transformers(tmp_pat
         start_of(random_job("a"), ".")
 
 
-@pytest.mark.parametrize("derive", [np.transpose, np.tanh, lambda w: w > 0, lambda w: np.abs(w).max() / 127])
+@pytest.mark.parametrize(
+    "derive", [np.transpose, np.tanh, lambda w: w > 0, lambda w: w != 0, lambda w: np.abs(w).max() / 127]
+)
 def test_a_leaf_that_numpy_may_have_derived_from_a_loaded_one_is_refused(derive):
     file = saved("w.safetensors", {"w": A})
     with pytest.raises(BadInput, match="nothing shows whether other follows"):
         start_of(holding(lambda key: {"w": B, "other": derive(B)}), file)
-    state = {"w": B, "mu": np.zeros_like(B), "rate": np.float32(3e-4)}
-    assert_same(first_state(holding(lambda key: state), file), state | {"w": A})
+
+
+def test_an_optimizer_and_a_new_head_do_not_follow_from_a_weight_that_numpy_has_drawn():
+    def init(key):
+        return {
+            "w": B,
+            "adam": optax.adam(0.1).init({"w": B}),
+            "scale": jnp.ones(3),
+            "head": jax.random.normal(key, [3]),
+        }
+
+    assert_same(first_state(holding(init), saved("w.safetensors", {"w": A})), init(jax.random.key(0)) | {"w": A})
+
+
+def test_nothing_is_left_stale_by_a_table_that_the_file_only_repeats():
+    state = {"table": B, "rate": np.float32(3e-4), "step": np.int32(0)}
+    assert_same(first_state(holding(lambda key: state), saved("w.safetensors", {"table": B})), state)
 
 
 @pytest.mark.parametrize("count", [lambda w: (w > 0).sum(), lambda w: np.count_nonzero(w < 0), np.linalg.matrix_rank])
 def test_a_round_number_that_numpy_has_derived_from_a_loaded_leaf_is_refused(count):
     with pytest.raises(BadInput, match="whether count follows"):
         start_of(holding(lambda key: {"w": B, "count": np.int32(count(B))}), saved("w.safetensors", {"w": A}))
-    assert start_of(holding(lambda key: {"w": B / B.std(), "seed": np.int32(7)}), "w.safetensors")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A count looks like a number that was typed.")
-def test_a_round_number_that_was_derived_before_init_is_refused():
-    count = np.int32((B > 0).sum())
-    with pytest.raises(BadInput):
-        start_of(holding(lambda key: {"w": B, "count": count}), saved("w.safetensors", {"w": A}))
+@pytest.mark.parametrize("number", [int((B > 0).sum()), int((B == 0).sum()), round(float(B.max()), 1)])
+@pytest.mark.parametrize("leaf", [np.float32, jnp.asarray, lambda x: jnp.full(3, x), lambda x: x * jnp.ones(3)])
+def test_a_round_number_that_was_derived_before_init_is_refused(number, leaf):
+    with pytest.raises(BadInput, match="whether count follows"):
+        start_of(holding(lambda key: {"w": B, "count": leaf(number)}), saved("w.safetensors", {"w": A}))
 
 
 def test_an_array_of_another_shape_can_be_left_out():

@@ -1,12 +1,10 @@
 """An earlier export stays whole until the one that replaces it is."""
 
 import contextlib
-import errno
 import functools
 import itertools
 import json
 from pathlib import Path
-from unittest import mock
 
 import pytest
 import safetensors.numpy
@@ -18,7 +16,6 @@ from meshcut.checkpoint.formats import huggingface
 from meshcut.checkpoint.formats.uploads import Upload
 from meshcut.checkpoint.storages import leases
 from meshcut.cloud.bucket import Bucket
-from meshcut.cloud.client import Refusal
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 from tests.checkpoint.support import MESH, blocks_of, leaf, save_step, small_schema, start_run, state_at
@@ -114,30 +111,30 @@ def test_a_users_copy_of_exported_weights_is_not_deleted(run, tmp_path):
 
 
 def test_a_second_export_to_a_url_is_refused_while_one_is_under_way(run, bucket, monkeypatch):
-    def switch_after_a_rival(upload, fixed, switch=Upload._switch):
-        monkeypatch.setattr(Upload, "_switch", switch)
+    def switch_after_a_rival(upload, fixed, switch=Upload._put_in_order):
+        monkeypatch.setattr(Upload, "_put_in_order", switch)
         with pytest.raises(BadInput, match="Another export"):
             export(run, 2, f"{bucket}/out")
-        upload._switch(fixed)
+        upload._put_in_order(fixed)
 
     export(run, 1, f"{bucket}/alone")
-    monkeypatch.setattr(Upload, "_switch", switch_after_a_rival)
+    monkeypatch.setattr(Upload, "_put_in_order", switch_after_a_rival)
     export(run, 1, f"{bucket}/out")
     assert contents(f"{bucket}/out") == contents(f"{bucket}/alone") and len(Bucket(bucket).walk()) == 10
 
 
 def test_an_export_whose_lease_was_taken_for_dead_leaves_its_successors_folder_alone(run, bucket, monkeypatch):
-    def switch_after_a_rival(upload, fixed, switch=Upload._switch):
-        monkeypatch.setattr(Upload, "_switch", switch)
+    def switch_after_a_rival(upload, fixed, switch=Upload._put_in_order):
+        monkeypatch.setattr(Upload, "_put_in_order", switch)
         export(run, 2, f"{bucket}/out")
         seen.append(contents(f"{bucket}/out"))
-        upload._switch(fixed)
+        upload._put_in_order(fixed)
 
     seen = []
     monkeypatch.setattr(leases, "WATCH_S", 0)
     monkeypatch.setattr(leases, "RENEW_EVERY_S", 600)
     export(run, 2, f"{bucket}/out")
-    monkeypatch.setattr(Upload, "_switch", switch_after_a_rival)
+    monkeypatch.setattr(Upload, "_put_in_order", switch_after_a_rival)
     with pytest.raises(MeshcutError, match="Another export"):
         export(run, 1, f"{bucket}/out")
     assert [contents(f"{bucket}/out")] == seen
@@ -191,21 +188,17 @@ def refuse_uploads(proxy, is_refused):
     )
 
 
-@pytest.mark.parametrize("stays_refused", [False, True])
-def test_no_refused_upload_loses_a_file_of_an_adapter_and_its_base(run, bucket, proxy, stays_refused):
+def test_an_upload_of_an_adapter_and_its_base_that_fails_at_any_request_can_be_run_again(run, bucket, proxy):
     for first in itertools.count():
-        export(run, 1, out := f"{bucket}/{first}/out", WITH_BASE)
-        before = contents(out)
-        refuse_uploads(proxy, first.__le__ if stays_refused else first.__eq__)
+        refuse_uploads(proxy, first.__le__)
         with contextlib.suppress(MeshcutError):
-            export(run, 2, out, WITH_BASE)
+            export(run, 1, out := f"{bucket}/{first}/out", WITH_BASE)
             break
-        after, proxy.fault = contents(out), lambda *_: None
-        kept = {name.removeprefix(".replaced/"): data for name, data in after.items() if name.startswith(".replaced/")}
-        assert before.items() <= (after | kept if stays_refused else after).items()
-        export(run, 2, out, WITH_BASE)
-        assert len(contents(out)) == len(before)
-    assert first >= 5 and len(contents(out)) == len(before)
+        proxy.fault = lambda *_: None
+        assert steps_in(contents(out)) is None
+        export(run, 1, out, WITH_BASE)
+        assert steps_in(contents(out)) == (1, 1) and len(contents(out)) == 5
+    assert first == 5
 
 
 def steps_in(files):
@@ -216,38 +209,6 @@ def steps_in(files):
     arrays = (safetensors.numpy.load(files[name])["w"] for name in ("adapter_model.safetensors", f"base/{shard}"))
     states = {state_at(small_schema(), step)["params/w"].tobytes(): step for step in (1, 2)}
     return tuple(states[array.tobytes()] for array in arrays)
-
-
-def interrupt_the_adapters_upload(run, out, *errors):
-    """Exports step 2, with these errors as the adapter is sent. The store completes the first request afterwards."""
-    put, in_flight = Bucket.put, []
-
-    def interrupted(self, name, content, *more, **options):
-        if name == "adapter_model.safetensors" and len(in_flight) < len(errors):
-            in_flight.append(functools.partial(put, self, name, list(content)))
-            raise errors[len(in_flight) - 1]
-        return put(self, name, content, *more, **options)
-
-    with mock.patch.object(Bucket, "put", interrupted), pytest.raises((KeyboardInterrupt, SystemExit, MeshcutError)):
-        export(run, 2, out, WITH_BASE)
-    in_flight[0]()
-
-
-@pytest.mark.parametrize("second", [KeyboardInterrupt, Refusal(errno.EACCES, "read only")], ids=["ctrl-c", "refusal"])
-def test_ctrl_c_in_an_upload_leaves_no_mixture_that_would_load(run, bucket, second):
-    export(run, 1, out := f"{bucket}/out", WITH_BASE)
-    interrupt_the_adapters_upload(run, out, KeyboardInterrupt, second)
-    assert "adapter_config.json" not in contents(out) and ".replaced/adapter_config.json" in contents(out)
-
-
-@pytest.mark.parametrize("signal", [KeyboardInterrupt, SystemExit])
-def test_an_interrupted_upload_leaves_a_folder_that_loads(run, bucket, signal):
-    export(run, 1, out := f"{bucket}/out", WITH_BASE)
-    before = contents(out)
-    interrupt_the_adapters_upload(run, out, signal)
-    assert steps_in(contents(out)) == (2, 2)
-    export(run, 1, out, WITH_BASE)
-    assert steps_in(contents(out)) == (1, 1) and len(contents(out)) == len(before)
 
 
 FROZEN = checkpoint.Schema.of(MESH, [leaf(MESH, name, (9, 7), "float32", "data") for name in ("params/w", "frozen")])
@@ -270,12 +231,17 @@ def test_an_upload_with_one_trained_part_may_be_killed_at_any_time(tmp_path, buc
     assert len(states[-1]) == len(before) and not any(b'"step":"1"' in data for data in states[-1].values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A bucket cannot replace two files at once.")
-def test_an_upload_of_a_trained_base_and_its_adapter_may_be_killed_at_any_time(run, bucket, states):
-    export(run, 1, out := f"{bucket}/out", WITH_BASE)
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [(WITH_BASE, WITH_BASE), (ADAPTER, WITH_BASE), (MODEL, replace(MODEL, files=MODEL.files | {"config.json": b"[]"}))],
+    ids=["trained base", "new base", "other config"],
+)
+def test_an_upload_that_would_replace_two_files_is_refused_before_it_writes(run, bucket, states, first, second):
+    export(run, 1, out := f"{bucket}/out", first)
     states.clear()
-    export(run, 2, out, WITH_BASE)
-    assert set(map(steps_in, states)) == {(1, 1), (2, 2)}
+    with pytest.raises(BadInput, match="cannot replace two files at once"):
+        export(run, 2, out, second)
+    assert not states
 
 
 def test_an_orbax_upload_that_failed_can_be_run_again(run, bucket, proxy):

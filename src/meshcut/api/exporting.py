@@ -38,6 +38,9 @@ def export(
     *,
     orbax: bool = False,
     huggingface: bool = False,
+    # It gives a folder to a job that patches its model. It is off because that folder opens as another model. Turn it
+    # on if you apply the same patch wherever you open the folder (journal/proving-exports.md).
+    unproved: bool = False,
     dtype: str | None = None,
     only: Patterns = (),
     rename: Renamings = (),
@@ -51,6 +54,7 @@ def export(
         step: The step to export. By default it is the latest that is committed.
         orbax: Whether to write an Orbax checkpoint.
         huggingface: Whether to write a PyTorch job's model, with no optimizer, as a folder for `from_pretrained`.
+        unproved: Whether to write that folder even if it would open as another model than the trained one.
         dtype: The dtype to which floats are rounded, such as "bfloat16". By default each keeps its own.
         only: Regular expressions. If any is given, a leaf is written only if its name matches one.
         rename: Regular expressions and their replacements, which are applied in turn to the names that are written.
@@ -62,6 +66,8 @@ def export(
         raise BadInput(
             "--huggingface writes the whole model, so --orbax, --only and --rename do not apply. Leave one out."
         )
+    if unproved and not huggingface:
+        raise BadInput("--unproved applies only to a folder for from_pretrained. Add --huggingface, or leave it out.")
     if dtype and dtype not in FLOAT_DTYPES:
         raise BadInput(f"An export cannot round floats to {dtype}. Give --dtype one of {', '.join(FLOAT_DTYPES)}.")
     destination = _upload_to(url) if url else _Files(export_destination(Path(out)))
@@ -78,6 +84,7 @@ def export(
                 storage = checkpoint.find_storage(run_dir, reach.get("etcd"))
                 find_change = partial(find_change_of_base, reader, reader.run)
                 folder = describe_commit(storage, reader.log, reader.run, reader.commit.step, find_change)
+                _require_proof(folder, unproved)
                 destination.huggingface(reader, folder, dtype)
             else:
                 (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
@@ -91,6 +98,22 @@ def export(
             if (after := retired.outlived_step) is None and tries >= TRIES:
                 raise
     return attempt(after)
+
+
+def _require_proof(folder: ModelFolder, accepts_unproved: bool) -> None:
+    """Refuses a folder that is known to open as another model, and warns of what else its reader should know."""
+    if folder.difference and not accepts_unproved:
+        raise BadInput(folder.refusal)
+    notes = list(folder.notes)
+    if folder.difference:
+        notes.append(f"The folder opens as another model than the trained one: {folder.difference}.")
+    if not folder.is_checked:
+        notes.append(
+            "The release that made this commit did not prove that the folder opens as the trained model. To have "
+            "that done, run the same `meshcut train` again before you export. A finished run trains no further."
+        )
+    for note in notes:
+        warnings.warn(note, stacklevel=4)
 
 
 class _Files(NamedTuple):

@@ -39,7 +39,8 @@ def describe_commit(
     """Returns the description for the commit of a step, which was made under the record `run`.
 
     If that record has none that can be used, a later command's serves, provided that it ran the same program.
-    So it does if it has an adapter's base, since that command may have found the named base replaced.
+    So it does if it has an adapter's base, since that command may have found the named base replaced, and if it is
+    the first to have been checked against the library's loader.
     `find_change` says how the commit differs from the base that an earlier release's adapter names.
     """
     latest = log.run
@@ -56,10 +57,11 @@ def describe_commit(
                     f"The release that committed step {step} described only the adapter, but {change}. "
                     f"{_describe_again(storage, step)}"
                 )
-        elif later and folder.names_a_base:
+        elif later and (folder.names_a_base or not folder.is_checked):
             with contextlib.suppress(MeshcutError):
-                if not (whole := read(storage, later)).names_a_base:
-                    return whole
+                newer = read(storage, later)
+                if not folder.is_checked or not newer.names_a_base:
+                    return newer
         return folder
     except MeshcutError:
         if not later:

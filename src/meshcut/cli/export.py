@@ -33,6 +33,9 @@ def export(
     huggingface: Annotated[
         bool, typer.Option("--huggingface", help="Write a PyTorch job's model as a folder for from_pretrained.")
     ] = False,
+    unproved: Annotated[
+        bool, typer.Option("--unproved", help="Write that folder even if it would open as another model.")
+    ] = False,
     dtype: Annotated[str | None, typer.Option(metavar="NAME", help="Round floats to this, such as bfloat16.")] = None,
     only: Annotated[list[str] | None, typer.Option(metavar="REGEX", help="Write only the leaves that match.")] = None,
     rename: Annotated[list[str] | None, typer.Option(metavar="REGEX=TEXT", help="Change the leaves' names.")] = None,
@@ -53,6 +56,7 @@ def export(
         step,
         orbax=orbax,
         huggingface=huggingface,
+        unproved=unproved,
         dtype=dtype,
         only=only or (),
         rename=rename or (),

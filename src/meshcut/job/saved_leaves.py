@@ -4,7 +4,7 @@ A front end may keep one leaf for several values that are equal in a new run. Th
 changed, and the saved state's leaves say which still are.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from typing import Any
@@ -17,8 +17,8 @@ STEPS = "steps"
 """The leaf by which a front end knows its first step."""
 ORIGINS: ContextVar[dict[str, str]] = ContextVar("origins")
 """While a job describes its export: the file that each leaf was loaded from, or "" if the run may have trained it."""
-UNPROVED: ContextVar[frozenset[str]] = ContextVar("unproved", default=frozenset())
-"""While a job describes its export: the leaves that may hold other values than the job's own code loads into them."""
+UNPROVED: ContextVar[Callable[[], Iterable[str]]] = ContextVar("unproved")
+"""While a job describes its export: finds the leaves that may hold other values than its own code loads into them."""
 _names = jax.make_user_context(frozenset())
 """This thread's saved leaves. JAX keys its caches of traces on them."""
 

@@ -1,7 +1,6 @@
 """Exports a commit as a folder that Hugging Face's `from_pretrained` opens. It streams, as export.py does."""
 
 import itertools
-import json
 import math
 import re
 import shutil
@@ -20,7 +19,7 @@ from meshcut.checkpoint.formats.export import Content, draft_of, put_in_place
 from meshcut.checkpoint.formats.selection import WINDOW_BYTES, converted
 from meshcut.checkpoint.shards.reader import Reader
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.model_folder import ADAPTER_CONFIG, EXACT, FolderArray, ModelFolder, WeightsFile
+from meshcut.model_folder import EXACT, FolderArray, ModelFolder, WeightsFile, json_file
 from meshcut.sharding import boxes
 
 if TYPE_CHECKING:
@@ -28,8 +27,6 @@ if TYPE_CHECKING:
 
 SHARD_BYTES = 5_000_000_000
 """The most that a shard holds, unless it has only one array."""
-REPLACED = ".replaced/"
-"""In a bucket, an export's files are copied to this subfolder before several of them are replaced."""
 _SHARD_NUMBER = re.compile(r"(-v[0-9]+)?-[0-9]{5}-of-[0-9]{5}(?=\.safetensors$)")
 _METADATA = {"format": "pt", "exported_by": "meshcut"}
 
@@ -40,7 +37,7 @@ class _Index(msgspec.Struct):
 
 def export_huggingface(reader: Reader, folder: ModelFolder, path: Path, dtype: str | None = None) -> None:
     """Writes the folder to `path`, with floats as `dtype` if that is given. It appears whole or not at all."""
-    files = list(folder_files(reader, _placed_at(path, folder), dtype))
+    files = list(folder_files(reader, folder.placed_at(path), dtype))
     aside = path.with_name(f".{path.name}.replaced")
     _require_replaceable(path, folder)
     try:
@@ -66,16 +63,6 @@ def _require_replaceable(path: Path, folder: ModelFolder) -> None:
         raise BadInput(f"Cannot write a folder at {path}. Name a new folder, an empty one, or an earlier export.")
 
 
-def _placed_at(path: Path, folder: ModelFolder) -> ModelFolder:
-    """Gives an adapter the full path of a base that is in the folder, since PEFT looks from the working directory."""
-    files = dict(folder.files)
-    for name in (name for name in folder.files if PurePosixPath(name).name == ADAPTER_CONFIG):
-        base = (config := json.loads(files[name])).get("base_model_name_or_path")
-        if any(f"./{each}".startswith(f"{base}/") for each in folder.weights):
-            files[name] = _json(config | {"base_model_name_or_path": str(path.resolve() / base)})
-    return msgspec.structs.replace(folder, files=files)
-
-
 def _settle(path: Path, aside: Path) -> None:
     """Deletes an earlier export that was moved aside if another has taken its place, and otherwise puts it back."""
     if aside.is_dir() and any(path.rglob("*.safetensors")):
@@ -96,7 +83,7 @@ def _require_leaves(reader: Reader, folder: ModelFolder) -> None:
 def is_replaceable(path: "Path | ObjectPath", folder: ModelFolder) -> bool:
     """Tells whether a directory is empty, or holds an earlier export and nothing else."""
     found = (each for each in path.rglob("*") if not each.is_dir())
-    files = {each.relative_to(str(path)).as_posix().removeprefix(REPLACED): each for each in found}
+    files = {each.relative_to(str(path)).as_posix(): each for each in found}
     weights = {name: file for name, file in files.items() if _SHARD_NUMBER.sub("", name) in folder.weights}
     known = {*weights, *folder.files, *(f"{name}.index.json" for name in folder.weights)}
     is_export = bool(weights) and files.keys() <= known and all(map(_is_exported, weights.values()))
@@ -142,30 +129,21 @@ def folder_files(
 ) -> Iterator[tuple[str, Content]]:
     """Yields each file's name and content, or raises BadInput if the commit lacks a leaf. Shards avoid `taken`."""
     _require_leaves(reader, folder)
-    for name, content in folder.files.items():
-        is_config = PurePosixPath(name).name == "config.json"
-        yield name, _whole(_with_dtype(content, dtype) if dtype and is_config else content)
+    for name, content in (folder.opening_in(dtype) if dtype else folder).files.items():
+        yield name, _whole(content)
+    wide = set(folder.never_rounded.get(dtype or "", ()))
     for name, file in folder.weights.items():
-        arrays = {key: _converted(array, dtype) for key, array in file.arrays.items()}
+        arrays = {key: _converted(array, None if array.leaf in wide else dtype) for key, array in file.arrays.items()}
         shards = _shards(name, WeightsFile(arrays, file.is_sharded), taken)
-        yield from ((shard, partial(_safetensors, reader, held)) for shard, held in shards.items())
+        yield from ((shard, partial(_safetensors, reader, held, file.metadata)) for shard, held in shards.items())
         if file.is_sharded:
             places = {key: PurePosixPath(shard).name for shard, held in shards.items() for key in held}
             index = {"metadata": {"total_size": sum(map(_bytes, arrays.values()))}, "weight_map": places}
-            yield f"{name}.index.json", _whole(_json(index))
+            yield f"{name}.index.json", _whole(json_file(index))
 
 
 def _whole(data: bytes) -> Content:
     return lambda: [data]
-
-
-def _with_dtype(config: bytes, dtype: str) -> bytes:
-    """Returns a config that makes `from_pretrained` load this dtype, in each of its parts too."""
-    return _json(json.loads(config, object_hook=lambda part: part | {"dtype": dtype} if part.get("dtype") else part))
-
-
-def _json(content: object) -> bytes:
-    return (json.dumps(content, indent=2, sort_keys=True) + "\n").encode()
 
 
 def _converted(array: FolderArray, dtype: str | None) -> FolderArray:
@@ -194,9 +172,9 @@ def _shards(name: str, file: WeightsFile, taken: Collection[str]) -> dict[str, d
     return {free + ending: arrays for ending, arrays in zip(endings, shards, strict=True)}
 
 
-def _safetensors(reader: Reader, arrays: Mapping[str, FolderArray]) -> Iterator[Bytes]:
+def _safetensors(reader: Reader, arrays: Mapping[str, FolderArray], more: dict[str, str]) -> Iterator[Bytes]:
     aligned = sorted(arrays.items(), key=lambda item: -np.dtype(item[1].dtype).itemsize)
-    metadata = _METADATA | {"step": str(reader.commit.step)}
+    metadata = _METADATA | {"step": str(reader.commit.step)} | more
     yield safetensors_header.encode_header(((key, each.dtype, each.shape) for key, each in aligned), metadata)
     for _, array in aligned:
         leaf = reader.schema.by_name[array.leaf]

@@ -1,7 +1,6 @@
 """Compares an adapter's base with what was loaded, for a release that described no base even if it had trained one."""
 
 import json
-import warnings
 
 import numpy as np
 import xxhash
@@ -17,7 +16,7 @@ _PEFTS_PREFIX = "base_model."
 
 
 def find_change_of_base(reader: Reader, run: Run, folder: ModelFolder) -> str:
-    """Returns how the commit's base is known to differ from the loaded one, or "". It warns if it cannot tell."""
+    """Returns why the commit's base may differ from the loaded one, or "" if the checksums show that it does not."""
     if not folder.names_a_base:
         return ""
     loaded = weights.absent | weights.arrays if (weights := run.invocation.weights) else {}
@@ -27,19 +26,13 @@ def find_change_of_base(reader: Reader, run: Run, folder: ModelFolder) -> str:
     paths = (name.partition("/")[2] for name in folder.leaves if _PEFTS_PREFIX in name)
     models = {path.partition(_PEFTS_PREFIX)[0] + _PEFTS_PREFIX for path in paths} or {""}
     prefixes = tuple(kind + model for kind in ("params/", "buffers/") for model in models)
-    state, described, unknown = Selection(reader), folder.leaves, []
+    state, described = Selection(reader), folder.leaves
     for leaf in (leaf for leaf in state.leaves if leaf.name.startswith(prefixes) and leaf.name not in described):
         if (array := loaded.get(leaf.name)) and np.can_cast(np.dtype(array.dtype), np.dtype(leaf.dtype)):
             if not _is_as_loaded(state, leaf, array):
                 return f"the run has changed {leaf.name} of its base"
         elif leaf.name.startswith("params/") and ".original_module." not in leaf.name:  # PEFT does not use those.
-            unknown.append(leaf.name)
-    if unknown:
-        warnings.warn(
-            f"The release that committed step {state.step} described only the adapter, and did not note whether "
-            f"{unknown[0]} is as in its base. If the run has trained or drawn that, export a fork, which has the base.",
-            stacklevel=2,
-        )
+            return f"no checksum shows that {leaf.name} is as in its base"
     return ""
 
 

@@ -2,9 +2,7 @@
 
 import contextlib
 import functools
-import logging
 import math
-import shutil
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -22,8 +20,6 @@ from meshcut.cloud.client import Refusal, advice
 from meshcut.cloud.paths import ObjectPath
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.model_folder import ModelFolder
-
-_log = logging.getLogger(__name__)
 
 _UNFINISHED = ".unfinished"
 """An upload of an Orbax checkpoint lists its files here until all are there, so that the next may replace them."""
@@ -55,8 +51,8 @@ class Upload:
     def huggingface(self, reader: Reader, folder: ModelFolder, dtype: str | None) -> None:
         """Writes a folder, which a bucket cannot do at once.
 
-        An earlier export stays whole until all the new weights have been read and verified. Shards go up beside it,
-        under names of their own. The files whose names are fixed, such as an adapter's, wait on this machine's disk.
+        A finished export is replaced only if one request does that, such as the one for an index. Shards go up beside
+        it, under names of their own. Files whose names are fixed, such as an adapter's, wait on this machine's disk.
         """
         if not self._path.name:
             raise BadInput(f"Cannot write a folder at {self._path}. Name a new one, or an earlier export.")
@@ -70,14 +66,30 @@ class Upload:
                 for name, copy in fixed.items():
                     with open(copy, "wb") as file:
                         file.writelines(files[name]())
+                changed = {name: copy for name, copy in fixed.items() if not self._holds(name, copy)}
+                if len(changed) > 1 and self._is_finished(folder):
+                    self._require_one_switch(changed, files)
                 self._put_shards({name: content for name, content in files.items() if name not in fixed})
-                for name in list(fixed) if len(folder.weights) > 1 else ():
-                    if name in self._taken and huggingface.has_same_arrays(self._path, name, files):
-                        self._replace({name: fixed.pop(name)})  # A frozen part suits either export.
-                self._switch(fixed)
-            for name in self._bucket.walk():
-                if name.startswith(huggingface.REPLACED) or (name in self._taken and name not in files):
-                    self._delete(name)
+                self._put_in_order(changed)
+            for name in set(self._taken) - files.keys():
+                self._delete(name)
+
+    def _is_finished(self, folder: ModelFolder) -> bool:
+        """Tells whether a reader could load anything here. It looks for a config, unless the folder has none."""
+        if any(_is_config(name) for name in folder.files if "/" not in name):
+            return any(map(_is_config, self._taken))
+        return not all(map(huggingface.is_shard, self._taken))
+
+    def _require_one_switch(self, changed: Iterable[str], files: Mapping[str, Content]) -> None:
+        """Refuses to replace an export if some moment would show a mixture. A frozen part suits either export."""
+        replaced = [name for name in changed if name in self._taken]
+        differing = [name for name in replaced if not huggingface.has_same_arrays(self._path, name, files)]
+        added = [name for name in changed if name not in self._taken]
+        if differing and len(names := differing + added) > 1:
+            raise BadInput(
+                f"{self._path} holds an export, and this one would change both {names[0]} and {names[1]}. A bucket "
+                "cannot replace two files at once. Name a new folder, such as one with the step in its name."
+            )
 
     @contextlib.contextmanager
     def _alone(self) -> Iterator[None]:
@@ -119,39 +131,7 @@ class Upload:
         is_description = name in self._taken and not name.endswith(".safetensors")
         return is_description and self._bucket.get(name)[0] == copy.read_bytes()
 
-    def _switch(self, fixed: Mapping[str, Path]) -> None:
-        """One changed file, such as the index, switches a folder at once. Several need a way back."""
-        changed = {name for name, copy in fixed.items() if not self._holds(name, copy)}
-        configs = set(filter(_is_config, fixed)) if len(changed) > 1 else set()
-        earlier = (changed | configs) & set(self._taken) if configs else set()
-        if any(huggingface.REPLACED + name in self._taken for name in configs - earlier):
-            earlier = set()  # An export has failed half way, and the copies are of the last that was whole.
-        with _scratch() as scratch:
-            copies = {name: scratch / str(at) for at, name in enumerate(sorted(earlier))}
-            for name, copy in copies.items():
-                with (self._path / name).open("rb") as stored, open(copy, "wb") as file:
-                    shutil.copyfileobj(stored, file)
-                self._put(huggingface.REPLACED + name, functools.partial(_content_of, copy))
-            versions = {name: self._bucket.version(name) for name in earlier - configs}
-            files = {name: fixed[name] for name in changed | configs}
-            try:
-                self._replace(files)
-            except (KeyboardInterrupt, SystemExit):
-                if earlier:  # A request may yet land, so the only way to a whole folder is forward.
-                    _log.warning("Finishing the export, or %s would not load. Interrupt again to quit.", self._path)
-                    self._replace(files)
-                raise
-            except Refusal:  # After any other error, a request may yet land.
-                with contextlib.suppress(OSError):
-                    intact = {name for name, version in versions.items() if self._bucket.version(name) == version}
-                    self._replace({name: copy for name, copy in copies.items() if name not in intact})
-                raise
-
-    def _replace(self, files: Mapping[str, Path]) -> None:
-        """While several files change, the folder has no config, so that nobody loads a mixture of two steps."""
-        for name in filter(_is_config, files) if len(files) > 1 else ():
-            if name in self._taken:
-                self._delete(name)
+    def _put_in_order(self, files: Mapping[str, Path]) -> None:
         for name in sorted(sorted(files), key=_turn):
             self._put(name, functools.partial(_content_of, files[name]))
 
@@ -168,7 +148,7 @@ class Upload:
                 for name in set(self._taken) - {_UNFINISHED}:
                     self._delete(name)
                 self._put(_UNFINISHED, lambda: ["\0".join(files).encode()])
-                self._replace(files)
+                self._put_in_order(files)
                 with contextlib.suppress(Refusal):
                     self._delete(_UNFINISHED)
 

@@ -17,6 +17,7 @@ substitution.py   puts the loaded values into that graph
 forms.py          finds the values that hold the same numbers but for rounding
 copies.py         decides which of those are copies of a loaded leaf, and which may be accidents
 lineage.py        finds the leaves that are left with the random numbers of a loaded one
+outside.py        finds the leaves that cannot follow from a weight which was drawn outside JAX
 """
 
 from meshcut.frontend.derivation.derive import Derivation

@@ -1,6 +1,6 @@
 """Says what becomes of each leaf of the state when some are loaded, and builds the function `derive`."""
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Collection, Iterator
 from functools import cached_property
 
 import numpy as np
@@ -12,6 +12,7 @@ from meshcut.frontend.derivation.lineage import Lineage
 from meshcut.frontend.derivation.substitution import Substitution
 from meshcut.ir import Op, Region, Value
 from meshcut.ir.build import slice_for
+from meshcut.ir.evaluate import evaluate
 
 
 class Derivation:
@@ -66,22 +67,21 @@ class Derivation:
                 if name not in self.sources and self._may_be_made_from(name, original):
                     yield name, original
 
-    def unseen(self, statistics: Callable[[], Collection[float]]) -> Iterator[tuple[str, str]]:
-        """Yields each leaf that NumPy may have computed from a loaded one, with that one.
+    def drawn_outside(self) -> list[str]:
+        """Returns the loaded leaves that `init` makes from constant arrays, and not from the key (outside.py)."""
+        tables = (name for name, value in self._loaded.items() if self._has_table(value))
+        return [name for name in tables if not self._lineage.is_random(self._loaded[name])]
 
-        `statistics` returns the numbers that NumPy is seen to compute, which count even if they are round.
-        """
-        tables = (
-            name for name, value in self._loaded.items() if "float" in value.dtype.name and self._has_table(value)
-        )
-        if original := next((name for name in tables if not self._lineage.is_random(self._loaded[name])), None):
-            seen = statistics()
-            for name, value in self._others.items():
-                form = self._forms[value]
-                are_typed = (_is_round(each) and each.flat[0].item() not in seen for each in form.constants)
-                is_statistic = not form.is_computed and not all(are_typed)
-                if name not in self.sources and (is_statistic or self._has_table(value)):
-                    yield name, original
+    def constant_leaves(self) -> list[str]:
+        """Returns the leaves that are neither loaded, derived nor drawn, and those that have a constant array."""
+        kept = {name: value for name, value in self._others.items() if name not in self.sources}
+        drawn = {name for name, value in kept.items() if value.type.is_key or self._lineage.is_random(value)}
+        return [name for name, value in kept.items() if name not in drawn or self._has_table(value)]
+
+    def value_in_init(self, name: str) -> np.ndarray:
+        """Computes a leaf that does not depend on the key."""
+        value = self._graph.values[name]
+        return np.asarray(evaluate(Region([], slice_for(self._graph.region.ops, [value]), [value]))[0])
 
     def _has_table(self, value: Value) -> bool:
         """Returns whether a value is made from a constant that is more than a filling."""
@@ -136,9 +136,3 @@ class Derivation:
         used = {*results, *(operand for op in ops for operand in op.operands)}
         reads = [inputs[label] for label in graph.reads if inputs[label] in used]
         return Region([*(inputs[name] for name in graph.leaves), *graph.region.params, *reads], ops, results).copy()
-
-
-def _is_round(constant: np.ndarray) -> bool:
-    """Returns whether a constant begins with a number that a person might have typed, as a learning rate is."""
-    first = constant.flat[0]
-    return "float" not in constant.dtype.name or bool(constant.dtype.type(float(f"{float(first):.4g}")) == first)

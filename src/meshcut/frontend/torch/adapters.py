@@ -1,19 +1,48 @@
-"""Lets an export hold an adapter's base too, where no file has that base as the run uses it."""
+"""Takes an adapted model apart into its adapters and its base, for PEFT, Transformers and Diffusers."""
 
 import contextlib
 import json
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from functools import cache
 from pathlib import PurePosixPath
 from typing import Any
 from unittest import mock
 
 import torch
+from msgspec.structs import replace
 
-from meshcut.model_folder import ADAPTER_CONFIG, is_in_base
+from meshcut.model_folder import ADAPTER_CONFIG, ModelFolder, json_file
 
-_CHANGE_THE_BASE = ("pissa", "olora", "corda", "loftq", "lora_ga")
-"""PEFT runs these initialisers again when it loads an adapter, but the saved base has been through them already."""
+_MODEL_CLASSES = {"transformers": "PreTrainedModel", "diffusers": "ModelMixin", "peft": "PeftModel"}
+
+
+def is_from(model: Any, library: str) -> bool:
+    """Tells whether a module is one of a library's models, without importing that library."""
+    kinds = ((kind.__module__.partition(".")[0], kind.__name__) for kind in type(model).__mro__)
+    return (library, _MODEL_CLASSES[library]) in kinds
+
+
+def is_peft_model(model: Any) -> bool:
+    """Tells whether a module is PEFT's wrapper. Transformers and Diffusers put an adapter into the model itself."""
+    return is_from(model, "peft")
+
+
+def base_of(model: Any) -> Any:
+    """Returns the model beneath PEFT's wrapper, which still has the adapter's layers."""
+    return model.get_base_model() if is_peft_model(model) else model
+
+
+def adapters_of(model: Any) -> dict[str, str]:
+    """Returns the subfolder of each of a model's adapters. The active one comes first, and has the folder itself."""
+    names = list(getattr(model, "peft_config", None) or ())
+    if not names:
+        return {}
+    from peft.tuners.tuners_utils import BaseTunerLayer
+
+    layers = (each for each in model.modules() if isinstance(each, BaseTunerLayer))
+    active = next((name for layer in layers for name in layer.active_adapters), None)
+    active = active or (model.active_adapter if is_peft_model(model) else names[0])
+    return {active: ""} | {name: name for name in names if name != active}
 
 
 @contextlib.contextmanager
@@ -30,53 +59,58 @@ def bare_base(adapted: Any) -> Iterator[torch.nn.Module]:
             stack.callback(module.add_module, name, child)
             unwrap(own)
 
-    base = adapted.get_base_model() if hasattr(type(adapted), "get_base_model") else adapted
+    base = base_of(adapted)
     with contextlib.ExitStack() as stack:
-        stack.enter_context(mock.patch.object(base, "_hf_peft_config_loaded", False, create=True))
+        stack.enter_context(mock.patch.dict(vars(base), _hf_peft_config_loaded=False))
+        vars(base).pop("peft_config", None)
         unwrap(base)
         yield base
 
 
-def altered_in_bases(
-    model: torch.nn.Module, files_of: Callable[[torch.Tensor], list[str] | None], unproved: Container[int]
-) -> Iterator[int]:
-    """Yields the `id` of each weight of an adapter's base that is `unproved`, or not as its own folder has it.
+@contextlib.contextmanager
+def saving_adapters(model: Any) -> Iterator[None]:
+    """Returns a context in which an adapted model without data can be saved, and gives the same files each time."""
+    with contextlib.ExitStack() as stack:
+        for config in model.peft_config.values():  # PEFT would write its sets in another order in each process.
+            lists = {name: sorted(value) for name, value in vars(config).items() if isinstance(value, set)}
+            stack.enter_context(mock.patch.dict(vars(config), lists))
+        if is_from(model, "transformers"):
+            # It looks up weights that have no data, to see which are tied. An adapter's are renamed by then.
+            finding = cache(lambda name: object())
+            stack.enter_context(
+                mock.patch.dict(vars(model), get_parameter_or_buffer=finding, _hf_peft_config_loaded=True)
+            )
+        yield
 
-    `files_of` returns the files that `make` has copied a weight from, or None if it has computed the weight.
+
+def with_active_on_top(model: Any, folder: ModelFolder) -> ModelFolder:
+    """PEFT gives the folder itself to the adapter named "default", but a reader must find the active one there."""
+    active = next(iter(adapters_of(model)))
+    if not is_peft_model(model) or active == "default":
+        return folder
+    moved = folder.only(lambda path: "/" in path) | folder.inside(active)
+    if "default" in model.peft_config:
+        moved |= folder.only(lambda path: "/" not in path).below("default")
+    return moved
+
+
+def naming_base(folder: ModelFolder, name: str, revision: str | None) -> ModelFolder:
+    """Returns a folder of adapters whose configs name this base."""
+    return _with_configs(folder, lambda _: {"base_model_name_or_path": name, "revision": revision})
+
+
+def with_base(folder: ModelFolder, base: ModelFolder) -> ModelFolder:
+    """Returns a folder of adapters with their base in `base/`.
+
+    PEFT would run an initialiser such as PiSSA again as it loads, but this base has been through that already.
     """
-    for adapted in (each for each in model.modules() if hasattr(type(each), "save_pretrained")):
-        if hasattr(adapted, "peft_config"):
-            redone = _changed_by_loading(adapted)
-            with bare_base(adapted) as base:
-                source = str(getattr(base, "name_or_path", None) or "")
-                for tensor in base.state_dict(keep_vars=True).values():
-                    files = files_of(tensor)
-                    if id(tensor) in unproved or (
-                        id(tensor) not in redone
-                        if files is None
-                        else not all(is_in_base(source, each) for each in files)
-                    ):
-                        yield id(tensor)
+
+    def plainly_initialised(config: dict[str, Any]) -> dict[str, Any]:
+        return {"init_lora_weights": True} if isinstance(config.get("init_lora_weights"), str) else {}
+
+    return _with_configs(naming_base(folder, "./base", None), plainly_initialised) | base.below("base")
 
 
-def _changed_by_loading(adapted: Any) -> set[int]:
-    """Returns the weights of the base that PEFT works out again from the published ones, as for PiSSA."""
-    if not any(getattr(each, "init_lora_weights", None) in ("pissa", "olora") for each in adapted.peft_config.values()):
-        return set()
-    return {id(x) for each in adapted.modules() if hasattr(each, "lora_A") for x in each.parameters()}
-
-
-def finding_renamed_weights(model: Any) -> contextlib.AbstractContextManager[Any]:
-    """Transformers looks up weights that have no data, to see which are tied. An adapter's are renamed by then."""
-    return mock.patch.object(model, "get_parameter_or_buffer", cache(lambda name: object()))
-
-
-def with_base_in(subfolder: str, files: Mapping[str, bytes]) -> Iterator[tuple[str, bytes]]:
-    """Yields an adapter's files, whose configs name a subfolder of the export for their base."""
-    for name, content in files.items():
-        if PurePosixPath(name).name == ADAPTER_CONFIG:
-            config = json.loads(content) | {"base_model_name_or_path": f"./{subfolder}", "revision": None}
-            if str(config.get("init_lora_weights")).lower().startswith(_CHANGE_THE_BASE):
-                config["init_lora_weights"] = True
-            content = json.dumps(config, indent=2, sort_keys=True).encode()
-        yield name, content
+def _with_configs(folder: ModelFolder, changes: Callable[[dict[str, Any]], dict[str, Any]]) -> ModelFolder:
+    configs = {name: json.loads(x) for name, x in folder.files.items() if PurePosixPath(name).name == ADAPTER_CONFIG}
+    return replace(folder, files=folder.files | {name: json_file(x | changes(x)) for name, x in configs.items()})

@@ -6,23 +6,21 @@ traced back to the box of a leaf that it is a view of.
 """
 
 import contextlib
-import importlib.util
 import inspect
-import posixpath
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 from unittest import mock
 
 import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
 
-from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, values
-from meshcut.frontend.torch.adapters import bare_base, finding_renamed_weights, with_base_in
+from meshcut.frontend.torch.adapters import adapters_of, is_from, saving_adapters
 from meshcut.frontend.torch.dtypes import tensor_of
+from meshcut.frontend.torch.loading import quiet_progress
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.preprocessing import read_files
 from meshcut.frontend.torch.session import storage_id
@@ -30,12 +28,8 @@ from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 from meshcut.frontend.torch.views import Geometry
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
 
-T = TypeVar("T")
-Preprocessing = Callable[[torch.nn.Module], dict[str, bytes]]
-"""Returns the files of a model's tokenizer."""
 
-
-class _NotAView(Exception):
+class NotAView(Exception):
     """A library would write a tensor that is no box of one leaf, such as a transposed one."""
 
 
@@ -82,7 +76,7 @@ class _Leaves:
         found = {}
         for key, view in views.items():
             if (name := by_twin.get(storage_id(view))) is None or view.dtype != self._twins[name].dtype:
-                raise _NotAView(f"{key} is computed from the weights")
+                raise NotAView(f"{key} is computed from the weights")
             twin, dtype = self._twins[name], str(view.dtype).removeprefix("torch.")
             found[key] = FolderArray(name, tuple(twin.shape), _box(view, twin), tuple(view.shape), dtype)
         return found
@@ -96,134 +90,64 @@ def _box(view: torch.Tensor, whole: torch.Tensor) -> tuple[tuple[int, int], ...]
     if list(sizes) != [
         stride for size, stride in zip(whole.shape, whole.stride(), strict=True) if size > 1 and stride in sizes
     ]:
-        raise _NotAView
+        raise NotAView
     starts = np.unravel_index(int(view.storage_offset()), whole.shape)
     extents = [
         sizes.get(stride, 1) if size > 1 else 1 for size, stride in zip(whole.shape, whole.stride(), strict=True)
     ]
     if any(start + extent > size for start, extent, size in zip(starts, extents, whole.shape, strict=True)):
-        raise _NotAView
+        raise NotAView
     return tuple((int(start), int(start) + extent) for start, extent in zip(starts, extents, strict=True))
 
 
-def describe_folder(
-    model: torch.nn.Module, names: Mapping[int, str], needed: Mapping[int, str], preprocessing: Preprocessing
-) -> ModelFolder:
-    """Returns the folder for a model whose tensors have these leaf names, by `id`. It must have the `needed` ones."""
-    folder = _laid_out(model, "", _Leaves(names), needed, preprocessing)
-    if lacking := sorted(set(needed.values()) - folder.leaves):
-        more = f" and {len(lacking) - 1} more" * (len(lacking) > 1)
-        raise BadInput(f"The model would be saved without {lacking[0]}{more}, which the run trains or draws at random.")
-    return folder
+def state_dict_file(
+    model: torch.nn.Module, names: Mapping[int, str], left_out: tuple[str, ...]
+) -> dict[str, WeightsFile]:
+    """Returns a file with a module's `state_dict` but for the keys with some prefixes, unless that is empty."""
+    leaves = _Leaves(names)
+    tensors = {key: twin for key, twin in leaves.state_dict(model).items() if not key.startswith(left_out)}
+    return {"model.safetensors": WeightsFile(leaves.locate(tensors))} if tensors else {}
 
 
-def tensors_in(module: torch.nn.Module) -> set[int]:
-    """Returns the `id` of each tensor that a module or its submodules hold, also outside their `state_dict`."""
-    return {id(x) for each in module.modules() for x in private.leaves(vars(each)) if isinstance(x, torch.Tensor)}
+def saved_folder(model: Any, names: Mapping[int, str], needed: Container[int], is_as_published: bool) -> ModelFolder:
+    """Runs `save_pretrained`, and returns the files that it writes, with the weights only described.
 
-
-def _laid_out(
-    model: torch.nn.Module, top: str, leaves: _Leaves, needed: Mapping[int, str], preprocessing: Preprocessing
-) -> ModelFolder:
-    """A single Hugging Face model that holds all that is needed gets the folder `top` itself.
-
-    Otherwise each has a subfolder, and the other modules' `state_dict` goes to the top.
+    `names` has the leaf of each tensor, by `id`. The `needed` tensors are saved even if their class would skip them.
     """
-    parts = dict(_savable_parts(model))
-    whole = [part for part in parts.values() if needed.keys() <= tensors_in(part)]
-    if len(whole) == 1:
-        return _of_part(whole[0], top, leaves, needed, preprocessing)
-    folder = ModelFolder({}, {} if parts else _below(top, preprocessing(model)))
-    for name, part in parts.items():
-        folder = _joined(folder, _of_part(part, posixpath.join(top, name), leaves, needed, preprocessing))
-    prefixes = tuple(f"{name}." for name in parts)
-    if others := {key: twin for key, twin in leaves.state_dict(model).items() if not key.startswith(prefixes)}:
-        folder.weights.update(_below(top, {"model.safetensors": WeightsFile(leaves.locate(others))}))
-    return folder
-
-
-def _below(top: str, files: Mapping[str, T]) -> dict[str, T]:
-    return {posixpath.join(top, name): file for name, file in files.items()}
-
-
-def _joined(one: ModelFolder, other: ModelFolder) -> ModelFolder:
-    return ModelFolder(one.weights | other.weights, one.files | other.files)
-
-
-def _savable_parts(module: torch.nn.Module, name: str = "") -> Iterator[tuple[str, Any]]:
-    if hasattr(type(module), "save_pretrained"):
-        yield name, module
-    else:
-        for key, child in module.named_children():
-            yield from _savable_parts(child, f"{name}.{key}".lstrip("."))
-
-
-def _of_part(
-    part: Any, top: str, leaves: _Leaves, needed: Mapping[int, str], preprocessing: Preprocessing
-) -> ModelFolder:
-    """Returns the files of a model that saves itself. An adapter that lacks needed weights gets its base beside it."""
-    with contextlib.ExitStack() as stack:
-        if ignored := getattr(part, "_keys_to_ignore_on_save", None):  # Marian lists a table that it may train.
-            wanted = {key for key, tensor in part.state_dict(keep_vars=True).items() if id(tensor) in needed}
-            stack.enter_context(mock.patch.object(part, "_keys_to_ignore_on_save", set(ignored) - wanted))
-        if getattr(part, "_hf_peft_config_loaded", False):
-            stack.enter_context(finding_renamed_weights(part))
-        try:
-            saved = _saved(part, leaves, save_original_format=True)
-        except _NotAView:  # Transformers also loads the layout that its modules have in memory.
-            saved = _saved(part, leaves, save_original_format=False)
-    folder = ModelFolder(_below(top, saved.weights), _below(top, preprocessing(part) | saved.files))
-    if hasattr(part, "peft_config"):
-        held, beside = folder.leaves, posixpath.join(top, "base")
-        with bare_base(part) as base:
-            if lacking := {x: needed[x] for x in needed.keys() & tensors_in(base) if needed[x] not in held}:
-                folder = ModelFolder(folder.weights, dict(with_base_in(beside, folder.files)))
-                return _joined(folder, _laid_out(base, beside, leaves, lacking, lambda _: {}))
-    return folder
-
-
-def _saved(part: Any, leaves: _Leaves, **options: Any) -> ModelFolder:
-    """Runs `save_pretrained`, and returns the files that it writes, with the weights only described."""
     import safetensors.torch
 
-    state_dict, weights = leaves.state_dict(part), dict[str, WeightsFile]()
+    leaves, weights = _Leaves(names), dict[str, WeightsFile]()
+    state_dict, is_adapted = leaves.state_dict(model), bool(adapters_of(model))
+    accepted = inspect.signature(model.save_pretrained).parameters
+    options = {"save_original_format": is_as_published, "max_shard_size": 1 << 60}
+    is_sharded = "max_shard_size" in accepted and not is_adapted
 
     def describe(tensors: Mapping[str, torch.Tensor], filename: Any, metadata: Any = None) -> None:
-        name = Path(filename).relative_to(directory).as_posix()
-        weights[name] = WeightsFile(leaves.locate(tensors), is_sharded=not Path(name).name.startswith("adapter"))
+        own = {key: text for key, text in (metadata or {}).items() if key != "format"}
+        weights[Path(filename).relative_to(directory).as_posix()] = WeightsFile(leaves.locate(tensors), is_sharded, own)
 
-    accepted = inspect.signature(part.save_pretrained).parameters
-    options = {name: value for name, value in (options | {"max_shard_size": 1 << 60}).items() if name in accepted}
-    with tempfile.TemporaryDirectory() as directory, replaced({safetensors.torch.save_file: describe}):
-        part.state_dict = lambda *_, **__: dict(state_dict)
-        try:
-            with _WithoutCopies(leaves), quiet_progress(), _with_sets_sorted(part):
-                part.save_pretrained(directory, **options)
-        finally:
-            del part.state_dict
+    with contextlib.ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory())
+        stack.enter_context(replaced({safetensors.torch.save_file: describe}))
+        stack.enter_context(_saving_all(model, needed))
+        stack.enter_context(saving_adapters(model) if is_adapted else contextlib.nullcontext())
+        stack.enter_context(mock.patch.dict(vars(model), state_dict=lambda *_, **__: dict(state_dict)))
+        with _WithoutCopies(leaves), quiet_progress():
+            if is_adapted and is_from(model, "diffusers"):
+                stack.enter_context(mock.patch.dict(vars(model), to=lambda **_: model))
+                model.save_lora_adapter(directory, next(iter(adapters_of(model))))
+            else:
+                model.save_pretrained(directory, **{name: each for name, each in options.items() if name in accepted})
         return ModelFolder(weights, read_files(Path(directory)))
 
 
 @contextlib.contextmanager
-def _with_sets_sorted(part: Any) -> Iterator[None]:
-    """PEFT would write its configs' sets in another order in each process, so each resume would store them again."""
+def _saving_all(model: Any, needed: Container[int]) -> Iterator[None]:
+    """Returns a context in which a model of Transformers saves all `needed` tensors, and keeps its config."""
     with contextlib.ExitStack() as stack:
-        for config in getattr(part, "peft_config", {}).values():
-            lists = {name: sorted(value) for name, value in vars(config).items() if isinstance(value, set)}
-            stack.enter_context(mock.patch.dict(vars(config), lists))
+        if is_from(model, "transformers"):
+            stack.enter_context(mock.patch.dict(vars(model.config)))  # Saving notes the dtype and the class there.
+            wanted = {key for key, tensor in model.state_dict(keep_vars=True).items() if id(tensor) in needed}
+            ignored = set(model._keys_to_ignore_on_save or ()) - wanted  # Marian lists a table that it may train.
+            stack.enter_context(mock.patch.dict(vars(model), _keys_to_ignore_on_save=ignored))
         yield
-
-
-@contextlib.contextmanager
-def quiet_progress() -> Iterator[None]:
-    """Hides Transformers' progress bars, which would tell of weights that are neither read nor written."""
-    if not importlib.util.find_spec("transformers"):
-        yield
-        return
-    from transformers.utils import logging as their_logging
-
-    previous = their_logging.set_tqdm_hook(lambda make, args, kwargs: make(*args, **kwargs | {"disable": True}))
-    try:
-        yield
-    finally:
-        their_logging.set_tqdm_hook(previous)

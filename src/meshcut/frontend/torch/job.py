@@ -1,7 +1,6 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
 import inspect
-import os
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, partial
@@ -13,18 +12,16 @@ from jax.sharding import PartitionSpec
 
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.adapters import altered_in_bases
 from meshcut.frontend.torch.batches import Batches, shapes_of
 from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.eager import EagerPyTorch
-from meshcut.frontend.torch.folder import describe_folder, tensors_in
-from meshcut.frontend.torch.preprocessing import preprocessing_files
+from meshcut.frontend.torch.exports.describe import describe_folder
 from meshcut.frontend.torch.program import Program
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
 from meshcut.frontend.torch.seeds import SeedsOfJob
-from meshcut.frontend.torch.session import Code, leaf_name
+from meshcut.frontend.torch.session import Code
 from meshcut.frontend.torch.skipped_steps import STATE_OF_PYTHON
 from meshcut.frontend.torch.unmade import flags_for
 from meshcut.frontend.torch.wall import Wall
@@ -32,7 +29,7 @@ from meshcut.garbage import without_garbage_collection
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
 from meshcut.job.evaluation import Evaluation, Pass
-from meshcut.job.saved_leaves import ORIGINS, STEPS, UNPROVED, saved_leaves
+from meshcut.job.saved_leaves import STEPS, saved_leaves
 from meshcut.job.user_code import user_code
 from meshcut.model_folder import ModelFolder
 
@@ -219,29 +216,4 @@ class _Translation:
         return self.wall.scheduled(step) | self.wall.batch(self.wall.recorded_run.phase_of(step).batches, step)
 
     def model_folder(self) -> ModelFolder:
-        """A model that cannot be exported as a folder can still be trained."""
-        session, program = self.wall.recorded_run.recorder.session, self.program(0)
-        written, drawn = program.irreplaceable()
-        own = {os.path.realpath(each.path) for each in self.wall.recorded_run.recorder.stored.values()}
-        origins = ORIGINS.get({})
-        foreign = {path for path in set(origins.values()) if os.path.realpath(path) not in own}
-        written |= {leaf for leaf, path in origins.items() if path in foreign}
-        remedy = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
-
-        def preprocessing(part: Any) -> dict[str, bytes]:
-            weights = program.files_behind({leaves.get(each, "") for each in tensors_in(part)})
-            return preprocessing_files(part, weights, self._tokenizer)
-
-        try:
-            with self.wall.as_recorded(), user_code("finding out how the model is saved", remedy=""):
-                leaves = {id(tensor): leaf_name(path) for path, tensor in session.snapshot().tensors.items()}
-                weights = map(id, session.model.state_dict(keep_vars=True).values())
-                needed = [each for each in weights if leaves.get(each) in written]
-                needed += [each for each in tensors_in(session.model) if leaves.get(each) in drawn - written]
-                unproved = {each for each, leaf in leaves.items() if leaf in UNPROVED.get()}
-                needed += altered_in_bases(
-                    session.model, lambda x: program.copied_from(leaves.get(id(x), "")), unproved
-                )
-                return describe_folder(session.model, session.names(), {x: leaves[x] for x in needed}, preprocessing)
-        except BadInput as error:
-            return ModelFolder({}, {}, f"{error}\n{remedy}")
+        return describe_folder(self.wall, self.program(0), self._tokenizer)

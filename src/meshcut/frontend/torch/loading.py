@@ -5,10 +5,12 @@ the file's arrays. The libraries then rename, tie, stack and cast them as always
 """
 
 import contextlib
+import importlib.util
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache, partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, NamedTuple, Self
 from unittest import mock
 
@@ -20,12 +22,12 @@ from jax.extend.core import Literal
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private, tensors
 from meshcut.frontend.torch.dtypes import array_of, category, to_numpy
-from meshcut.frontend.torch.folder import quiet_progress
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.recordings import placeholder
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
+from meshcut.model_folder import FolderArray
 from meshcut.units import describe_bytes
 
 MOST_CONSTANT_BYTES = 1 << 28
@@ -64,6 +66,40 @@ class _Slice:
         return self._tensor()[index]
 
 
+class DescribedFile:
+    """Acts as an open safetensors file that an export has yet to write.
+
+    Training will make its arrays differ from each other, so each is filled with a number of its own.
+    """
+
+    def __init__(self, arrays: Mapping[str, FolderArray], metadata: Mapping[str, str]) -> None:
+        self.arrays, self._metadata, self._read = arrays, metadata, list[str]()
+
+    def keys(self) -> list[str]:
+        return sorted(self.arrays)
+
+    offset_keys = keys
+
+    def metadata(self) -> dict[str, str]:
+        return {"format": "pt", **self._metadata}
+
+    def get_slice(self, name: str) -> Any:
+        shape, code = list(self.arrays[name].shape), _codes()[getattr(torch, self.arrays[name].dtype)]
+        return SimpleNamespace(get_shape=lambda: shape, get_dtype=lambda: code)
+
+    def get_tensor(self, name: str) -> torch.Tensor:
+        self._read += [name] * (name not in self._read)
+        array = self.arrays[name]
+        return torch.tensor(1 + self._read.index(name)).to(getattr(torch, array.dtype)).expand(array.shape)
+
+
+@cache
+def _codes() -> dict[Any, str]:
+    from safetensors.torch import _TYPES
+
+    return {dtype: code for code, dtype in _TYPES.items()}
+
+
 class _File:
     """Stands in for an open safetensors file."""
 
@@ -95,24 +131,48 @@ class _File:
 
 
 @contextlib.contextmanager
-def loading_lazily(replay: Replay, namespaces: Sequence[dict[str, Any]]) -> Iterator[dict[Call, Stored]]:
-    """Yields a dict that gains the file and the name of each array that is loaded in the block, by its placeholder."""
+def loading_lazily(
+    replay: Replay, namespaces: Sequence[dict[str, Any]], described: Mapping[str, DescribedFile] = {}
+) -> Iterator[dict[Call, Stored]]:
+    """Yields a dict that gains the file and the name of each array that is loaded in the block, by its placeholder.
+
+    The `described` files stand for whatever is at their paths.
+    """
     import safetensors
 
     stored: dict[Call, Stored] = {}
     real_open = safetensors.safe_open
+    # Without it the whole file is mapped, which counts against a limit on memory although nothing is read.
+    options: dict[str, Any] = {"backend": "pread"} if _release(safetensors.__version__) >= (0, 8) else {}
 
     def safe_open(filename: Any, framework: str, device: Any = "cpu", **_: Any) -> Any:
         if framework not in ("pt", "torch", "pytorch"):
             return real_open(filename, framework)
+        path = os.path.abspath(filename)
         with private.without_modes(), private.without_function_modes():
-            return _File(os.path.abspath(filename), real_open(filename, "pt", backend="pread"), replay, stored)
+            return _File(path, described.get(path) or real_open(path, "pt", **options), replay, stored)
 
     substitutes = {real_open: safe_open, torch.load: partial(_load_pickle, torch.load)}
     # Transformers would load in threads, which PyTorch's modes do not reach.
     in_this_thread = mock.patch.dict(os.environ, HF_DEACTIVATE_ASYNC_LOAD="1")
     with replaced(substitutes, namespaces), in_this_thread, quiet_progress():
         yield stored
+
+
+def _release(version: str) -> tuple[int, ...]:
+    return tuple(map(int, version.split(".")[:2]))
+
+
+@contextlib.contextmanager
+def quiet_progress() -> Iterator[None]:
+    """Hides Transformers' progress bars, which would tell of weights that are neither read nor written."""
+    if not importlib.util.find_spec("transformers"):
+        yield
+        return
+    from transformers.utils import logging as their_logging
+
+    with mock.patch.object(their_logging, "_tqdm_active", False, create=True):
+        yield
 
 
 def _load_pickle(load: Callable[..., Any], f: Any, map_location: Any = None, *args: Any, **kwargs: Any) -> Any:

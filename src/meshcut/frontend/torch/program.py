@@ -6,7 +6,7 @@ random draws come from, and a leaf under `checks/` for each error that eager PyT
 
 import copy
 from collections.abc import Callable, Collection, Mapping
-from functools import cache, cached_property, partial, reduce
+from functools import cache, partial, reduce
 from typing import Any
 
 import jax
@@ -35,9 +35,6 @@ Read = Callable[[str, str, jax.ShapeDtypeStruct], Any]
 
 _METRIC, _FIRST_ONLY = "metrics/", "first/"
 _ALWAYS_KEPT = ("params/", "buffers/", "optimizer/", MADE)
-_ARRANGING = {"copy", "convert_element_type", "reduce_precision", "reshape", "squeeze", "broadcast_in_dim", "transpose"}
-_ARRANGING |= {"slice", "split", "concatenate", "stack"}
-"""All that `from_pretrained` does to stored arrays, as when it stacks experts."""
 _TOO_LARGE = "checks/an integer metric needs more than 32 bits, so report it as a float"
 
 
@@ -120,23 +117,10 @@ class Program:
                 random.add(call)
         return written, {self._leaves[call] for call in read if self._initial[call].call in random}
 
-    def copied_from(self, name: str) -> list[str] | None:
-        """Returns the files whose arrays `make` only casts and arranges into a leaf, or None if it computes that."""
-        if name not in self._read_leaves:
-            return []
-        calls = calls_behind([self._read_leaves[name]])
-        files = [self._stored[call].path for call in calls if call in self._stored]
-        used = {each.primitive.name for call in calls if call.routine for each in call.routine.jaxpr.eqns}
-        is_copy = used <= _ARRANGING and any(call.routine is None for call in calls)
-        return files if is_copy or not (files or name.startswith("params/")) else None
-
-    @cached_property
-    def _read_leaves(self) -> dict[str, Value]:
-        """The first values of the leaves that a step computes with."""
-        calls = calls_behind(value for step in self._of_all_shapes for value in step.values() if value.call.routine)
-        return {
-            self._leaves[call]: self._initial[call] for call in calls if call in self._leaves and call in self._initial
-        }
+    @property
+    def first_values(self) -> dict[str, Value]:
+        """What `make` gives each leaf."""
+        return {name: self._initial[call] for call, name in self._leaves.items() if call in self._initial}
 
     def files_behind(self, names: Collection[str]) -> list[str]:
         """Returns the files from which `make` loads some leaves, in its order."""

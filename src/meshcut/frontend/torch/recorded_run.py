@@ -269,6 +269,11 @@ class RecordedRun:
             raise BadInput(f'the state\'s leaf "{min(names)}" would change. The state must not depend on the shapes.')
         raise _refusal("the first such step computes something else than the next.", opening, later)
 
+    @property
+    def replay(self) -> Replay:
+        """What records the operators inside `resumed`."""
+        return self._replay
+
     def roots(self) -> dict[str, Any]:
         """Returns all that the step and the evaluations start from."""
         functions = {name: function for name, (function, _) in self._evaluations.items()}

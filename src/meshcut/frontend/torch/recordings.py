@@ -95,7 +95,7 @@ class Numbering:
             if call.routine:
                 key = call.routine, *[(self._numbers[each.call], each.index) for each in call.operands]
             elif not is_input(call):
-                key = _constant_key(call.arrays[0])
+                key = constant_key(call.arrays[0])
             self._numbers[call] = self._by_key.setdefault(key, len(self._by_key))
             if is_input(call) or any(each.call in self._has_inputs for each in call.operands):
                 self._has_inputs.add(call)
@@ -116,7 +116,8 @@ class Numbering:
         return (call for call in calls_behind(other) if call.routine and self._numbers[call] not in known)
 
 
-def _constant_key(array: Any) -> Hashable:
+def constant_key(array: Any) -> Hashable:
+    """Returns what two arrays have in common only if they are equal."""
     is_key = jax.dtypes.issubdtype(array.dtype, jax.dtypes.prng_key)
     with jax.core.eval_context():
         data = np.asarray(jax.random.key_data(array) if is_key else array)

@@ -21,14 +21,9 @@ def describe_model(
     find_unproved: Callable[[], Iterable[str]] = set,
 ) -> ModelFolder | None:
     """An adapter goes without its base only if the checksums show that the base which it names has the run's values."""
-    folder = _describe(job, weights, beginning, storage)
-    if not (folder and folder.names_a_base):
-        return folder
     earlier = beginning.run.invocation.model if beginning.checkpoint and beginning.run else ""
     is_untold = earlier == upgrade.SHARED_DESCRIPTION  # Those releases did not note what they had trained of a base.
-    if not (unproved := frozenset(beginning.leaves if is_untold else find_unproved()) - folder.leaves):
-        return folder
-    token = UNPROVED.set(unproved)
+    token = UNPROVED.set((lambda: beginning.leaves) if is_untold else find_unproved)
     try:
         return _describe(job, weights, beginning, storage)
     finally:

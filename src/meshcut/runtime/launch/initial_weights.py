@@ -3,7 +3,6 @@
 Whatever would leave a run training on other values than the user meant is refused here, before anything is compiled.
 """
 
-import math
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
@@ -23,7 +22,8 @@ from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput
 from meshcut.files import any_path
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
-from meshcut.frontend.derivation.statistics import statistics_during
+from meshcut.frontend.derivation.forms import are_equal
+from meshcut.frontend.derivation.outside import made_without_constants
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import MADE, STEPS, going_on_from
@@ -89,10 +89,9 @@ def choose_start(
         derivation = Derivation(graph, choice.arrays)
         _refuse_if_unclear(derivation, choice, committed)
         refuse_unused(choice, [name for name in _unloaded_weights(graph, derivation, choice) if name not in committed])
-        shapes = [graph.values[name].shape for name in choice.arrays]
-        sizes = {size for shape in shapes for size in (*shape, math.prod(shape))}
-        _refuse_if_stale(
-            derivation, choice, committed, partial(statistics_during, partial(_init_of, job, options), sizes)
+        _refuse_if_stale(derivation, choice, committed)
+        _refuse_if_unseen(
+            derivation, choice, {*committed, *_made_by_steps(job, graph)}, partial(_init_of, job, options)
         )
         if not (finer := derivation.finer_copies()):
             break
@@ -329,20 +328,40 @@ def _refuse_if_unclear(derivation: Derivation, choice: WeightChoice, committed: 
         )
 
 
-def _refuse_if_stale(
-    derivation: Derivation, choice: WeightChoice, committed: Collection[str], statistics: Callable[[], set[float]]
-) -> None:
+def _refuse_if_stale(derivation: Derivation, choice: WeightChoice, committed: Collection[str]) -> None:
     for name, original in (pair for pair in derivation.stale() if pair[0] not in committed):
         raise BadInput(
             f"`init` makes {original} and {name} from the same numbers. {original} is loaded from "
             f"{choice.arrays[original].source.path}, and {name} cannot be worked out from it, so the two would "
             f"disagree. Compute {name} from {original} in `init`, or load it too, with another --init-from PREFIX=PATH."
         )
-    for name, original in (pair for pair in derivation.unseen(statistics) if pair[0] not in committed):
+
+
+def _made_by_steps(job: Job, graph: InitGraph) -> list[str]:
+    """Returns the leaves of a PyTorch job that are not the model's. Whatever they follow from has been recorded."""
+    return [name for name in graph.leaves if job.dialect and _part_of(name) not in ("params", "buffers", "kept")]
+
+
+def _refuse_if_unseen(
+    derivation: Derivation, choice: WeightChoice, settled: Collection[str], trace: Callable[[], InitGraph]
+) -> None:
+    """Refuses a constant beside a weight that was drawn outside JAX, unless the file only repeats that weight."""
+
+    def is_replaced(name: str) -> bool:
+        made, stored = derivation.value_in_init(name), choice.arrays[name].array
+        stored.read(boxes.whole(stored.shape), loaded := np.empty(stored.shape, stored.dtype))
+        return not are_equal(made, loaded)
+
+    drawn = derivation.drawn_outside()
+    constants = [name for name in derivation.constant_leaves() if name not in settled] if drawn else []
+    independent = made_without_constants(trace) if constants else set()
+    if not (unseen := [name for name in constants if name not in independent]):
+        return
+    for original in filter(is_replaced, drawn):
         raise BadInput(
-            f"`init` makes both {original}, which is loaded, and {name} outside JAX, as with NumPy. So nothing shows "
-            f"whether {name} follows from it. Make {original} with jax.random, and compute what follows from it with "
-            f"jax.numpy. Or load {name} too."
+            f"`init` makes both {original}, which is loaded, and {unseen[0]} outside JAX, as with NumPy. So nothing "
+            f"shows whether {unseen[0]} follows from it. Make {original} with jax.random, and compute what follows "
+            f"from it with jax.numpy. Or make {unseen[0]} with jnp.zeros or jnp.ones, or load it too."
         )
 
 

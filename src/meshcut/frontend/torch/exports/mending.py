@@ -1,0 +1,164 @@
+"""Finds a folder that opens as one model which saves itself, by trying drafts from the smallest and most usual on."""
+
+import contextlib
+import os
+from collections.abc import Callable, Iterator
+from functools import partial, reduce
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+from msgspec.structs import replace
+
+from meshcut.frontend.torch import adapters
+from meshcut.frontend.torch.exports.opening import Loader, load_adapted, load_model, open_draft
+from meshcut.frontend.torch.exports.operations import compare_operations
+from meshcut.frontend.torch.exports.pairs import Pairing, compiled_modules, taken_off
+from meshcut.frontend.torch.exports.proof import Rounds, compare_configs, compare_tensors, paired_tensors
+from meshcut.frontend.torch.exports.trained import Differs, Trained
+from meshcut.frontend.torch.folder import NotAView, saved_folder
+from meshcut.frontend.torch.preprocessing import Published
+from meshcut.model_folder import ModelFolder
+
+_NARROW = (torch.float16, torch.bfloat16)
+"""A loader that keeps no tensor wide in float16 keeps none in bfloat16, which has the range of float32."""
+
+
+class _Draft(NamedTuple):
+    """The choices that make one draft of a folder."""
+
+    is_whole: bool
+    """Whether it has all the weights. Otherwise it is an adapter that names its base."""
+    is_as_published: bool = True
+    """Whether the arrays are laid out as the model's makers publish them, and not as its modules hold them."""
+    is_wide: bool = False
+    """Whether it is opened in the widest of the model's dtypes, as when norms are trained in float32."""
+
+
+class _OtherOperations(Differs):
+    """The weights are right and the results are not, so no other layout of the weights would help."""
+
+
+class Part:
+    """A model that has `save_pretrained`. `lay_out` returns the folder of a base that has none."""
+
+    def __init__(self, model: Any, trained: Trained, lay_out: Callable[[torch.nn.Module], ModelFolder]) -> None:
+        self._model, self._trained, self._lay_out = model, trained, lay_out
+        self._wrappers = compiled_modules(model)
+        self._is_adapted = hasattr(model, "peft_config")
+        with self._base() as base:
+            self._has_loader = hasattr(type(model), "from_pretrained")
+            self._source, self._published = _source_of(base, trained.files_of(base))
+            dtypes = [each.dtype for each in base.parameters() if each.is_floating_point()]
+        self._dtype = dtypes[0] if dtypes else None
+        floats = {each.dtype for each in model.parameters() if each.is_floating_point()}
+        self._widest = reduce(torch.promote_types, floats, torch.float32)
+
+    def folder(self) -> ModelFolder:
+        """Returns the first draft that is proved, or else the usual one with the way in which that differs."""
+        if not self._has_loader:  # The user's own code reads it.
+            return self.unproved_folder()
+        if self._is_adapted and self._source:
+            with contextlib.suppress(Differs):
+                return self._mended(_Draft(is_whole=False))
+        try:
+            return self._noting_wide_arrays(self._mended(_Draft(is_whole=True)))
+        except Differs as error:
+            difference = str(error)
+            if not isinstance(error, _OtherOperations) and self._has_two_layouts():
+                with contextlib.suppress(Differs):
+                    return self._noting_wide_arrays(self._mended(_Draft(is_whole=True, is_as_published=False)))
+        return replace(self._noting_wide_arrays(self.unproved_folder()), difference=difference)
+
+    def unproved_folder(self) -> ModelFolder:
+        """Returns what `save_pretrained` would write, with an adapter's base."""
+        return self._saved(_Draft(is_whole=True))
+
+    def _has_two_layouts(self) -> bool:
+        one, other = (self._saved(_Draft(True, is_as_published)) for is_as_published in (True, False))
+        return one.weights != other.weights
+
+    def _mended(self, draft: _Draft) -> ModelFolder:
+        """Returns a draft's folder once it is proved. Wrappers are taken off, and a dtype that rounds is widened."""
+        folder = self._saved(draft)
+        opened = open_draft(folder, self._loader(draft))
+        pairing = Pairing(self._model, opened.model)
+        if new := [each for each in pairing.wrappers if each not in self._wrappers]:
+            self._wrappers += new
+            return self._mended(draft)
+        try:
+            equal = compare_tensors(self._trained, pairing, opened)
+        except Rounds:
+            if draft.is_wide:
+                raise
+            return self._mended(draft._replace(is_wide=True))
+        if not draft.is_whole:
+            compare_configs(*map(adapters.base_of, (self._model, opened.model)))
+        try:
+            compare_operations(self._trained, pairing, equal)
+        except Differs as error:
+            raise _OtherOperations(*error.args) from error
+        return folder
+
+    def _loader(self, draft: _Draft) -> Loader:
+        """A reader chooses the dtype of a published base, and of any model of Diffusers."""
+        dtype = self._widest if draft.is_wide else None if draft.is_whole else self._dtype
+        if self._is_adapted:
+            return partial(load_adapted, self._model, published=self._published, source=self._source, dtype=dtype)
+        return partial(load_model, self._model, dtype=dtype)
+
+    def _saved(self, draft: _Draft) -> ModelFolder:
+        with taken_off(self._wrappers):
+            if not self._is_adapted:
+                return self._of_model(self._model, draft)
+            folder = adapters.with_active_on_top(self._model, self._of_model(self._model, draft))
+            if not draft.is_whole:
+                return adapters.naming_base(folder, self._source, self._published and self._published.commit)
+            with adapters.bare_base(self._model) as base:
+                whole = self._of_model(base, draft) if hasattr(type(base), "save_pretrained") else self._lay_out(base)
+            return adapters.with_base(folder, whole)
+
+    def _of_model(self, model: Any, draft: _Draft) -> ModelFolder:
+        save = partial(saved_folder, model, self._trained.saved_names, self._trained.needed)
+        try:
+            folder = save(draft.is_as_published)
+        except NotAView:  # Transformers also loads the layout that its modules have in memory.
+            folder = save(False)
+        return folder.opening_in(_name(self._widest)) if draft.is_wide else folder
+
+    @contextlib.contextmanager
+    def _base(self) -> Iterator[Any]:
+        with adapters.bare_base(self._model) if self._is_adapted else contextlib.nullcontext(self._model) as base:
+            yield base
+
+    def _noting_wide_arrays(self, folder: ModelFolder) -> ModelFolder:
+        """Notes the leaves that the library would not round if it loaded the model in 16 bits, as a router's bias."""
+        kept: dict[str, list[str]] = {}
+        with taken_off(self._wrappers), self._base() as base, contextlib.suppress(Differs):
+            if adapters.is_from(base, "transformers") or adapters.is_from(base, "diffusers"):
+                fewest_arrays = self._of_model(base, _Draft(is_whole=True, is_as_published=False))
+                for dtype in _NARROW:
+                    opened = open_draft(fewest_arrays, partial(load_model, base, dtype=dtype))
+                    pairs = paired_tensors(Pairing(base, opened.model))
+                    wide = (ours for _, _, ours, x in pairs if x.is_floating_point() and x.itemsize > dtype.itemsize)
+                    if not (leaves := {self._trained.names.get(id(each)) for each in wide} & folder.leaves):
+                        break
+                    kept[_name(dtype)] = sorted(filter(None, leaves))
+        return replace(folder, never_rounded=kept)
+
+
+def _source_of(base: Any, files: list[str]) -> tuple[str, Published | None]:
+    """Returns the name by which a reader finds a base from any directory, and its place in the hub's cache."""
+    if not hasattr(type(base), "from_pretrained"):
+        return "", None
+    if not adapters.is_from(base, "transformers"):  # Only Transformers keeps the whole name.
+        return os.path.dirname(files[0]) if files else "", None
+    name = str(base.name_or_path or "")
+    if os.path.isdir(name):
+        return name if os.path.isabs(name) else os.path.realpath(name), None
+    places = (Published.at(Path(file).parent) for file in files)
+    return name, next((each for each in places if each and each.repository == name), None)
+
+
+def _name(dtype: torch.dtype) -> str:
+    return str(dtype).removeprefix("torch.")
