@@ -81,9 +81,8 @@ def export(
             for doubt in filter(None, (reader.loss, reader.doubt_about_data())):
                 warnings.warn(doubt, stacklevel=2)
             if huggingface:
-                storage = checkpoint.find_storage(run_dir, reach.get("etcd"))
                 find_change = partial(find_change_of_base, reader, reader.run)
-                folder = describe_commit(storage, reader.log, reader.run, reader.commit.step, find_change)
+                folder = describe_commit(reader.storage, reader.log, reader.run, reader.commit.step, find_change)
                 _require_proof(folder, unproved)
                 destination.huggingface(reader, folder, dtype)
             else:
