@@ -3,19 +3,16 @@
 A machine loads only its own rows of a batch, so nobody else could tell that they came from a stale or missing file.
 """
 
-import abc
 import contextlib
 import dataclasses
 import hashlib
 import os
 import random
 import sys
-import threading
 import time
-import types
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any
 
 import jax
 import numpy as np
@@ -26,7 +23,6 @@ from meshcut.files import any_path
 from meshcut.ir.keys import to_stored
 from meshcut.permissions import make_own_directory
 from meshcut.storage import bucket_url, cache_folder
-from meshcut.turns import Placed
 
 CHUNK_BYTES = 1 << 22
 LEAST_CACHED_BYTES = 1 << 20
@@ -36,54 +32,8 @@ SETTLED_AFTER_S = 2.0
 SAMPLED_RECORDS = 16
 """A dataset that is not in memory is identified by its length, and this many evenly spaced records."""
 _SHUFFLE_ROUNDS = 4
-_MOST_LENGTHS, _MOST_HASHED_BYTES = 1 << 22, 1 << 34
 
 Stamp = tuple[int, int, int, int]
-
-_recordings: dict[object, tuple[int, list["Source"]]] = {}
-"""Each open block of `recording_sources`, with its thread."""
-
-
-class Source(Placed):
-    """The base class of Meshcut's own `batch` functions."""
-
-    _working_state: tuple[str, ...] = ("_hand_over",)
-    """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
-    is_for_evaluation = False
-    """Whether a PyTorch job evaluates on it. A resume may change such a source."""
-
-    def __init__(self) -> None:
-        for _, sources in list(_recordings.values()):
-            sources.append(self)
-
-    def among(self, others: list["Source"]) -> Self:
-        """Returns a source like this whose order can be shared by all those of a schedule that have its corpus."""
-        return self
-
-    def _positions(self, step: int) -> Sequence[int]:
-        """Returns the numbers of a call's examples."""
-        self.note_call()
-        return self.place_call(step)
-
-    def note_call(self) -> None:
-        """Records a source that was made earlier, as a notebook's is. Other threads may be serving other jobs."""
-        for thread, sources in list(_recordings.values()):
-            if thread == threading.get_ident() and self not in sources:
-                sources.append(self)
-
-    @abc.abstractmethod
-    def hash_corpus(self) -> int:
-        """Returns a hash of the data that all of its batches are drawn from."""
-
-
-@contextlib.contextmanager
-def recording_sources() -> Iterator[list[Source]]:
-    """Yields a list that gains each source which is made or called inside the block, however the job wraps it."""
-    _recordings[block := object()] = threading.get_ident(), []
-    try:
-        yield _recordings[block][1]
-    finally:
-        del _recordings[block]
 
 
 @contextlib.contextmanager
@@ -98,26 +48,6 @@ def aside_from_random_numbers() -> Iterator[None]:
             stack.callback(generator.set_state, generator.get_state())
             generator.manual_seed(0)
         yield
-
-
-def forget_source(source: object) -> None:
-    """Takes a source out of the open recordings, since it is for evaluation. If training calls it, it comes back."""
-    for _, sources in list(_recordings.values()):
-        sources[:] = [each for each in sources if each is not source]
-
-
-@contextlib.contextmanager
-def unrecorded() -> Iterator[None]:
-    """Runs a block whose calls of sources are not training's, and so stay out of this thread's open recordings."""
-    own = [(sources, len(sources)) for thread, sources in list(_recordings.values()) if thread == threading.get_ident()]
-    yield
-    for sources, count in own:
-        del sources[count:]
-
-
-def hash_corpora(sources: Iterable[Source]) -> set[int]:
-    """Returns the hashes of the sources' corpora. It reads that of a source only once, however often it is given."""
-    return {source.hash_corpus() for source in dict.fromkeys(sources)}
 
 
 def stamp_of(path: str) -> Stamp:
@@ -173,17 +103,6 @@ def hash_dataset(dataset: Any) -> int:
             for position in range(0, count, 1 if is_in_memory else max(count // SAMPLED_RECORDS, 1)):
                 _add_record(hasher, root[position])
     return hasher.intdigest()
-
-
-def hashes_at_other_lengths(length: int, *rest: Any) -> Iterator[tuple[int, int]]:
-    """Yields other lengths with `hash_dataset([other, *rest])`, the nearest first, for some seconds' work."""
-    parts: list[bytes] = []
-    for record in rest:
-        _add_record(types.SimpleNamespace(update=lambda part: parts.append(bytes(part))), record)
-    head, tail = b"%d" % (1 + len(rest)), b"".join(parts)
-    for distance in range(1, min(length, _MOST_LENGTHS, _MOST_HASHED_BYTES // len(tail)) + 1):
-        for other in (length - distance, length + distance):
-            yield other, xxhash.xxh3_64_intdigest(b"%b%d,;%b" % (head, other, tail))
 
 
 def shuffled(index: int, count: int, key: str) -> int:

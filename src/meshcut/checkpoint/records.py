@@ -15,8 +15,9 @@ import msgspec
 
 from meshcut.checkpoint.course import Course, StoredPlan
 from meshcut.checkpoint.schema import Schema
+from meshcut.data.cursor import Cursor
+from meshcut.data.old_places import OldPlaces
 from meshcut.job.hashes import DataRecord
-from meshcut.places import Places
 from meshcut.rpc import Address
 from meshcut.sharding import Mesh
 from meshcut.target import Target
@@ -387,8 +388,10 @@ class Parent(NamedTuple):
     run_dir: str
     run: str
     save: Save
-    places: Places
-    """How far the parent's sources of data had come."""
+    places: OldPlaces
+    """What an earlier format had in place of the `cursor`."""
+    cursor: Cursor | None = None
+    """Where the fork began in its data."""
 
 
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):

@@ -91,6 +91,9 @@ def train(
     allow_change: Annotated[
         str, _saving(f"Resume despite a change of: {', '.join(CHANGES)}.", metavar="WHAT,...")
     ] = "",
+    place: Annotated[
+        list[str] | None, _saving("Where a source of data that has changed goes on.", metavar="NAME=keep|start|N")
+    ] = None,
     drop_leaves: Annotated[
         list[str] | None, _saving("Leaves that a change of state may replace by new ones.", metavar="REGEX")
     ] = None,
@@ -156,6 +159,7 @@ def train(
         from_step=from_step,
         origin=None if fork_from is None else Origin.parse(fork_from),
         allow_changes=frozenset(filter(None, allow_change.split(","))),
+        place=tuple(place or ()),
         drop_leaves=tuple(drop_leaves or ()),
         step_deadline_s=_if_given(step_deadline),
         stall_limit_s=_if_given(stall_limit),

@@ -62,6 +62,8 @@ class Feed:
                 raise BadInput(f"The Feed's `{name}` is a {type(function).__name__}. Make it a function.")
         self._collate, self._transform, self._parts = collate, transform, positive("parts", parts)
         named = _named(sources)
+        self.given: list[Source] = list(named.values())
+        """Its sources as the user has given them."""
         collators = [source.collator for source in named.values()]
         if not collate and any(collators) and (length is not None or any(x != collators[0] for x in collators)):
             raise BadInput(

@@ -10,7 +10,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
 
-from meshcut.data.cursor import Called, Cursor, Offset
+from meshcut.data.cursor import Called, Cursor, Offset, Reached
 from meshcut.errors import DataFault
 
 _FURTHEST = 2**63 - 1
@@ -22,10 +22,6 @@ _REMEDY = (
 IN_A_LATER_STAGE = (
     "The stage of the Schedule from batch {first} calls a source, and a stage of that Schedule is a function. So the "
     f"source would not go on where an earlier stage has stopped. {_REMEDY}"
-)
-CHANGED = (
-    "The job's `batch` calls a source with a batch size of {size} that the run has not had, so it could repeat or skip "
-    f"examples.{{hint}} {_REMEDY}"
 )
 
 
@@ -41,6 +37,10 @@ class Making:
     """Makes that feed's batch from the cursor."""
     on_progress: Callable[[bool], None] | None = None
     """The `Track.on_progress` of any stream that is read."""
+    reading: str = ""
+    """The `Reading.key`."""
+    elsewhere: list[Reached] = field(default_factory=list)
+    """What another process has reached, if that makes the batch."""
     stage: int = 0
     """The first batch of the present stage of a Schedule that has functions."""
     called: list[Called] = field(default_factory=list)
@@ -60,14 +60,18 @@ class Making:
             self.undeclared.append(called)
             sizes = {each.batch_size for each in self.cursor.replaced if each.order == order}
             if sizes and batch_size not in sizes and not self.stage:
-                raise DataFault(explain_changed(called, self.cursor.replaced))
+                reached = max(each.reached for each in self.cursor.replaced if each.order == order)
+                raise DataFault(explain_changed(batch_size, reached))
         return offset
 
 
-def explain_changed(now: Called, before: tuple[Called, ...]) -> str:
+def explain_changed(batch_size: int, reached: int) -> str:
     """Returns the refusal of a function whose source is not one that the run has had."""
-    reached = max((each.reached for each in before if each.order == now.order), default=0)
-    return CHANGED.format(size=now.batch_size, hint=f" Its data had come to example {reached}." if reached else "")
+    hint = f" The run had come to example {reached}." if reached else ""
+    return (
+        f"The job's `batch` has a source, with a batch size of {batch_size}, that is not as the run has had it. So its "
+        f"calls could repeat or skip examples.{hint} {_REMEDY}"
+    )
 
 
 _own: ContextVar[Making | None] = ContextVar("making")

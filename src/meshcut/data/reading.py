@@ -9,6 +9,7 @@ reached = made.reached()
 
 import contextlib
 import functools
+import secrets
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -32,11 +33,15 @@ class Through:
         return self.wrapper(step)
 
 
+def unwrapped(batch: object) -> object:
+    """Returns the `batch` that the user has given to a job."""
+    return unwrapped(batch.inner) if isinstance(batch, Through) else batch
+
+
 def feed_of(batch: object) -> Feed | None:
     """Returns the feed that is a job's `batch`, or None if that is a plain function."""
-    if isinstance(batch, Through):
-        return feed_of(batch.inner)
-    return batch if isinstance(batch, Feed) else None
+    inner = unwrapped(batch)
+    return inner if isinstance(inner, Feed) else None
 
 
 class Reading:
@@ -44,6 +49,8 @@ class Reading:
 
     def __init__(self, batch: object, cursor: Cursor, on_progress: Callable[[bool], None] | None = None) -> None:
         self.cursor, self._feed, self._on_progress = cursor, feed_of(batch), on_progress
+        self.key = secrets.token_hex(8)
+        """Tells it from other readings, for a process that makes its batches for it."""
         self._reader: Reader | None = None
         self._fingerprint = functools.cache(lambda source: source.hash_records())
         self._checked: set[str] = set()
@@ -67,12 +74,14 @@ class Reading:
         def make() -> Any:
             assert self._feed
             self._reader = self._reader or Reader(self._feed.stages, self.cursor, self._on_progress)
-            for name in self._reader.slots(number).keys() - self._checked:
-                self._require_same_records(self._feed, name)
+            for name in self._reader.slots(number):
+                self._fingerprint(self._reader.stage_of(number).sources[name])  # This is where a job may read its data.
+                if name not in self._checked:
+                    self._require_same_records(self._feed, name)
             draws.append(Draw(self._reader, number))
             return self._feed.batch_of(draws[-1], self.cursor.seed)
 
-        block = Making(number, self.cursor, self._feed, make, on_progress=self._on_progress)
+        block = Making(number, self.cursor, self._feed, make, self._on_progress, self.key)
         with making(block):
             yield Made(block, draws, self._fingerprint)
 
@@ -94,4 +103,28 @@ class Made:
     def reached(self) -> Reached:
         """Returns the places that the rows which have been loaded have come to."""
         drawn = (Reached(draw.reached(self._fingerprint)) for draw in self._draws)
-        return Reached(Cursor().after(drawn).sources, furthest(self.block.called))
+        both = Cursor().after([*drawn, *self.block.elsewhere])
+        return Reached(both.sources, furthest([*both.called, *self.block.called]))
+
+
+class Readings:
+    """The readings that a process keeps for others, such as a batch loader and an auditor, whose job it serves."""
+
+    MOST_KEPT = 4
+
+    def __init__(self, batch: object) -> None:
+        self.records_read = 0
+        """How many records their streams have read only to get to others."""
+        self._batch = batch
+        self._by_key: dict[str, Reading] = {}
+
+    def of(self, key: str, cursor: Cursor) -> Reading:
+        """Returns the reading that stands for another process's."""
+        reading = self._by_key.pop(key, None) or Reading(self._batch, cursor, self._note_progress)
+        self._by_key = dict([*self._by_key.items(), (key, reading)][-self.MOST_KEPT :])
+        if reading.cursor != cursor:
+            reading.go_on_from(cursor)
+        return reading
+
+    def _note_progress(self, is_behind: bool) -> None:
+        self.records_read += 1

@@ -21,21 +21,6 @@ IN_DOUBT = 0
 MOST_NOTES = 8
 
 
-def parse_answers(given: Iterable[str] | Mapping[str, str | int]) -> dict[str, str]:
-    """Returns the answers of `--place NAME=keep|start|N`, by name."""
-    texts = [f"{name}={answer}" for name, answer in given.items()] if isinstance(given, Mapping) else given
-    answers: dict[str, str] = {}
-    for text in [texts] if isinstance(texts, str) else texts:
-        name, _, answer = text.rpartition("=")
-        if not name or not (
-            answer in ("keep", "start") or (answer.isascii() and answer.isdigit() and len(answer) < 19)
-        ):
-            raise BadInput(f"--place {text} is not NAME=keep, NAME=start, or NAME=N with the number of an example.")
-        if answers.setdefault(name, answer) != answer:
-            raise BadInput(f'--place has two answers for "{name}". Give one.')
-    return answers
-
-
 class Resumption:
     """The places with which a feed goes on after a commit.
 
@@ -71,16 +56,16 @@ class Resumption:
 
     def as_before(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
         """Returns the cursor for a job whose earlier batches are to be the run's. It raises if a source has changed."""
-        self._require_unchanged(cursor, self.next_sources, reads_lanes=False)
+        self.require_unchanged(cursor, self.next_sources, reads_lanes=False)
         sources = {name: x if name in answers else replace(x, answer="") for name, x in cursor.sources.items()}
         return self._checked(replace(cursor, sources=sources))
 
     def after_a_change(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
         """Returns the cursor for a job that may have other weights, sizes and sources, from the commit on."""
-        sources = {name: _from_step(standing, self._step) for name, standing in self._renamed(cursor).items()}
+        sources = {name: from_step(standing, self._step) for name, standing in self._renamed(cursor).items()}
         cursor = replace(cursor, since=self._step, sources=sources, called=(), replaced=(), offsets=())
         pending = self.pending(cursor, answers)
-        self._require_unchanged(cursor, [name for name in self.next_sources if name not in answers], reads_lanes=True)
+        self.require_unchanged(cursor, [name for name in self.next_sources if name not in answers], reads_lanes=True)
         sources = {name: x if name in answers else replace(x, answer="") for name, x in sources.items()}
         for name, answer in pending.items():
             known = sources.get(name)
@@ -120,7 +105,8 @@ class Resumption:
             return True
         return False
 
-    def _require_unchanged(self, cursor: Cursor, names: Iterable[str], reads_lanes: bool) -> None:
+    def require_unchanged(self, cursor: Cursor, names: Iterable[str], reads_lanes: bool) -> None:
+        """Refuses those of these sources whose records have changed."""
         changed = [
             x for x in names if self._has_changed(x, cursor) or (reads_lanes and self._has_other_lanes(x, cursor))
         ]
@@ -193,8 +179,8 @@ def _set_aside(name: str, standing: Standing) -> str:
     return f"{name}~{standing.fingerprint or 0:x}"
 
 
-def _from_step(standing: Standing, step: int) -> Standing:
-    """A place that lags behind was passed over by no training, and the batches that would catch up are not known."""
+def from_step(standing: Standing, step: int) -> Standing:
+    """Returns a standing whose places all hold at a step. What one that lags would skip was never trained on."""
     return replace(standing, places={lane: replace(place, step=step) for lane, place in standing.places.items()})
 
 

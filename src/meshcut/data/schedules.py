@@ -36,7 +36,7 @@ class Schedule:
         own: list[Source] = [each for each in self._given.values() if isinstance(each, Source)]
         self.stages: dict[int, Any] = {at: x.among(own) if x in own else x for at, x in self._given.items()}
         is_of_sources = len(own) == len(self._given) and not any(source.start for source in own)
-        self.feed = OfSources(self.stages) if is_of_sources else None
+        self.feed = OfSources(self.stages, own) if is_of_sources else None
 
     def __call__(self, step: int) -> Any:
         if self.feed:
@@ -71,10 +71,10 @@ class OfSources(Feed):
 
     _collate, _transform, _parts = None, None, 1
 
-    def __init__(self, sources: Mapping[int, Source]) -> None:
+    def __init__(self, sources: Mapping[int, Source], given: Sequence[Source]) -> None:
         self._sources = {at: x.of_batches if isinstance(x, Stream) else x for at, x in sources.items()}
         self._sizes = {at: None if _gives_batches(x) else x.rows_a_call for at, x in self._sources.items()}
-        self.shape_changes = tuple(sources)[1:]
+        self.shape_changes, self.given = tuple(sources)[1:], list(given)
 
     @functools.cached_property
     def stages(self) -> Sequence[Stage]:
@@ -126,5 +126,5 @@ def as_feed(batch: Any) -> Any:
     if isinstance(batch, Schedule):
         return batch.feed or (batch if batch.shape_changes else as_feed(batch.stages[0]))
     if isinstance(batch, Source) and not batch.start:
-        return OfSources({0: batch})
+        return OfSources({0: batch}, [batch])
     return batch

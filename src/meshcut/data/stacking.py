@@ -10,7 +10,7 @@ import numpy as np
 
 from meshcut.data.records import is_list_of_numbers
 from meshcut.errors import DataFault
-from meshcut.rows import Rows
+from meshcut.rows import Rows as Rows
 
 
 @dataclass(frozen=True, eq=False)

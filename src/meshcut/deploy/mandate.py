@@ -99,8 +99,8 @@ class Mandate(msgspec.Struct):
                 parent = _parent_of_new_fork(training, cluster)
                 if parent and _name_of(parent) != planned:
                     raise BadInput(f"{parent.run_dir} no longer has the commit at which this fork was submitted.")
-            if (training.allow_changes or training.readmit) and self._has_committed(storage):
-                training = dataclasses.replace(training, allow_changes=frozenset(), readmit=frozenset())
+            if (training.allow_changes or training.readmit or training.place) and self._has_committed(storage):
+                training = dataclasses.replace(training, allow_changes=frozenset(), readmit=frozenset(), place=())
         return training
 
     def _has_committed(self, storage: checkpoint.Storage) -> bool:

@@ -9,6 +9,8 @@ from typing import Any, Protocol
 import jax
 from jax.sharding import PartitionSpec
 
+from meshcut.data.placing import for_shapes
+from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
 from meshcut.job.calls import Dialect
 from meshcut.job.evaluation import Evaluation
@@ -92,7 +94,7 @@ class Job:
     evaluations: Mapping[str, Evaluation] = field(default_factory=dict)
     """Evaluations over whole data sets, by name. They run whenever `evaluate` would."""
     shape_changes: Sequence[int] = ()
-    """Each n from which `batch(n)` has other shapes than before. A `meshcut.data.Schedule` brings its own."""
+    """Each n from which `batch(n)` has other shapes than before. A `Feed` or a `Schedule` brings its own."""
     for_shapes: Callable[[int], "Job"] | None = None
     """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
     prepare_batches: Callable[[], None] | None = None
@@ -106,6 +108,7 @@ class Job:
     the batch's rows are loaded, and before the workers get them. An audit of earlier batches does not."""
 
     def __post_init__(self) -> None:
+        object.__setattr__(self, "batch", as_feed(self.batch))
         for name in _REQUIRED:
             if not callable(getattr(self, name)):
                 raise BadInput(f"The job's `{name}` is a {type(getattr(self, name)).__name__}. Make it a function.")
@@ -133,7 +136,7 @@ class Job:
         """Returns the job as it is compiled for the batches from this one on, which is 0 or among `shape_changes`."""
         if not number:
             return self
-        with user_code(f"calling batch({number})"):
+        with user_code(f"calling batch({number})"), for_shapes():
             batch = self.batch(number)
         return replace(self.for_shapes(number) if self.for_shapes else self, mesh=self.mesh, batch_shapes=batch)
 

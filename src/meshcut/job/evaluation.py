@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 import jax
 import numpy as np
 
-from meshcut.corpus import forget_source
 from meshcut.data import Examples, Rows
+from meshcut.data.sources import forget_source
 from meshcut.errors import BadInput
 
 COMPARED_BATCHES = 16

@@ -11,7 +11,8 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from meshcut.places import Places
+from meshcut.data.cursor import Cursors
+from meshcut.data.old_places import OldPlaces, record_of
 
 Kind = Literal["batch", "eval_batch", "corpus", "first_batch", "first_row"]
 """What was hashed. The last three are the data's *identity*, which is the same at every step: the corpora of the job's
@@ -22,7 +23,10 @@ Subject = tuple[Kind, str]
 """A kind, and the name of a leaf."""
 CORPUS: Subject = ("corpus", "")
 ALL_CORPORA: Subject = ("corpus", "with evaluations")
-"""It adds the sources that a PyTorch job evaluates on. Commits of earlier releases have this as their `CORPUS`."""
+"""It adds the sources that a PyTorch job evaluates on. Commits of earlier releases have this as their `CORPUS`.
+
+The sources of a job's feed are in neither, since the cursor has a fingerprint of each.
+"""
 OTHER_LEAVES = "*"
 """The name under which the last leaves of a batch share one hash, if it has many."""
 Parts = dict[tuple[Subject, int], int]
@@ -119,13 +123,21 @@ class DataRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     corpus: int | None = None
     first_batch: dict[str, int] = {}
     first_row: dict[str, int] = {}
-    places: Places = ()
+    cursors: Cursors | None = None
+    """Where the run stands in its data. A commit of an earlier format has only its `places`."""
+    places: OldPlaces = ()
+    disabled: tuple[str, ...] = ()
 
     @staticmethod
-    def of(chain: Chain, totals: Totals, places: Places) -> "DataRecord":
+    def of(chain: Chain, totals: Totals, cursors: Cursors, disabled: tuple[str, ...] = ()) -> "DataRecord":
         """Returns the record of a chain whose last step had these totals."""
         first = leaves_in(totals, "first_batch"), leaves_in(totals, "first_row")
-        return DataRecord(chain, leaves_in(totals, "batch"), totals.get(CORPUS), *first, places)
+        return DataRecord(chain, leaves_in(totals, "batch"), totals.get(CORPUS), *first, cursors, (), disabled)
+
+    @property
+    def disabled_features(self) -> tuple[str, ...]:
+        """Those of the processor that NumPy may not use for a batch, since machines have rounded differently."""
+        return self.disabled or record_of(self.places).disabled_features
 
     @property
     def identity(self) -> Totals:

@@ -2,20 +2,23 @@
 
 A plain array is hashed whole, so every machine vouches for all of it, including the rows that only others train on.
 Of a leaf that loads its rows on demand, a machine hashes those that it loads. Rows that no other machine loads are
-vouched for by the identity of the data: the whole corpus of each of Meshcut's own sources, and the start of batch(0).
+vouched for by the identity of the data: the fingerprint or the corpus of each source, and the start of batch(0).
 Unless the leaf says that they are the same everywhere, a second machine loads them too.
 """
 
 import operator
-from collections.abc import Iterable, Mapping
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, TypeVar
 
 import jax
 import numpy as np
 import xxhash
 
-from meshcut.corpus import Source, hash_corpora, recording_sources
-from meshcut.data import Rows
+from meshcut.data import Rows, converting, resuming
+from meshcut.data.cursor import Cursor
+from meshcut.data.placing import for_shapes
+from meshcut.data.reading import Reading, feed_of
+from meshcut.data.sources import Source, recording_sources
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves
 from meshcut.job.audit import describe_change
@@ -24,6 +27,7 @@ from meshcut.job.hashes import (
     ALL_CORPORA,
     CORPUS,
     OTHER_LEAVES,
+    Chain,
     DataRecord,
     Kind,
     Parts,
@@ -35,8 +39,9 @@ from meshcut.job.hashes import (
     totals_of,
 )
 from meshcut.job.user_code import user_code
-from meshcut.places import Placing, offsets_of, placing
 from meshcut.sharding.weighted_sums import weighted_sum
+
+T = TypeVar("T")
 
 MOST_SEPARATE_ARRAYS = 16
 """Any further plain arrays of a batch share one hash, which keeps the messages to the coordinator small."""
@@ -77,7 +82,7 @@ def hash_plain_arrays(kind: Kind, arrays: Mapping[str, Any]) -> Parts:
 
 def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
     """Calls `batch(0)`, hashes it and fills in `sample`. Of a leaf that loads rows on demand, it loads only one."""
-    with user_code("running batch(0)", remedy=""):
+    with user_code("running batch(0)", remedy=""), for_shapes():
         arrays = arrays_of(job.batch(0))
         hashes = hash_plain_arrays("first_batch", arrays)
         for name, array in arrays.items():
@@ -92,7 +97,7 @@ def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
 def corpora_of(job: Any, sources: Iterable[Source]) -> set[int]:
     """Returns the hashes of a job's corpora. They are read as a batch reads them, since a dataset may keep that."""
     read_data = getattr(job, "read_data", None) or operator.call
-    return set(read_data(lambda: hash_corpora(sources)))
+    return set(read_data(lambda: {source.hash_corpus() for source in dict.fromkeys(sources)}))
 
 
 def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = None) -> Parts:
@@ -104,6 +109,9 @@ def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = No
         first = hash_first_batch(job, sample)
     with user_code("reading the corpus", remedy=""):
         made = list(sources)
+        if feed := feed_of(job.batch):
+            others = corpora_of(job, (each for each in made if each not in feed.given))
+            return ({(ALL_CORPORA, 0): add(others)} if others else {}) | first
         trained_on = [*(each for each in made if not each.is_for_evaluation), *used]
         corpora = job.hash_corpora() if hasattr(job, "hash_corpora") else corpora_of(job, trained_on)
         if evaluated_on := [each for each in made if each.is_for_evaluation]:
@@ -111,28 +119,73 @@ def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = No
     return ({(CORPUS, 0): add(corpora)} if corpora else {}) | first
 
 
-def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str | None:
+def reading_data(job: Any, read: Callable[[], T]) -> T:
+    """Calls a function that reads a job's sources, as a batch would read them."""
+    with user_code("reading the corpus", remedy=""):
+        found: T = (getattr(job, "read_data", None) or operator.call)(read)
+        return found
+
+
+def fingerprints_of(job: Any) -> dict[str, set[int]]:
+    """Returns the fingerprints of the sources of a job's feed, by name."""
+    feed = feed_of(job.batch)
+    assert feed
+    names = reading_data(job, lambda: {name for stage in feed.stages for name in stage.sources})
+    return reading_data(job, lambda: {name: resuming.fingerprints_of(feed, name) for name in names})
+
+
+def has_old_corpus(job: Any, sources: Iterable[Source], record: DataRecord) -> bool:
+    """Returns whether a job with a feed has the corpus of an earlier format's commit, which held one hash of all."""
+    feed, made = feed_of(job.batch), list(sources)
+    assert feed
+    trained_on = [*(each for each in made if not each.is_for_evaluation), *feed.given]
+    with user_code("reading the corpus", remedy=""):  # Of a job object, that hash had only the first batch's.
+        return any(record.corpus == add(corpora_of(job, x)) for x in (trained_on, made + feed.given, feed.given[:1]))
+
+
+def compare_ends(
+    job: Any, sources: Iterable[Source], record: DataRecord, on_progress: Callable[[bool], None] | None = None
+) -> str | None:
     """Describes how the data's identity, or the first or the last batch of a commit's chain, differs, if any does."""
-    chain = record.chain
+    chain, cursors = record.chain, record.cursors
+    if not cursors and feed_of(job.batch) and record.corpus is not None and not has_old_corpus(job, sources, record):
+        return "the corpus has other values than it had before"
     if change := find_change(record.identity, totals_of(identify(job, sources)), chain.last):
         return change
     if chain.is_empty:
         return None
-    is_marked = chain.first < chain.last and chain.first in chain.marks
-    if is_marked and link(0, hash_of_batch(batch_totals(job, chain.first, record))) != chain.marks[chain.first]:
+    cursors = cursors or reading_data(job, lambda: converting.converted(job.batch, record.places, chain.last))
+    first = Reading(job.batch, cursors.first, on_progress)
+    is_marked = chain.first < chain.last and chain.first in chain.marks and first.can_make(chain.first - 1)
+    if is_marked and link(0, hash_of_batch(batch_totals(job, chain.first, first, chain))) != chain.marks[chain.first]:
         return describe_change((chain.first, chain.first))
-    return record.find_change_in_last(batch_totals(job, chain.last, record))
+    last = Reading(job.batch, cursors.before_last, on_progress)
+    return record.find_change_in_last(batch_totals(job, chain.last, last, chain))
 
 
-def batch_totals(job: Any, step: int, record: DataRecord | None = None) -> Totals:
-    """Makes all of a step's batch as the run with this record did, and returns its hashes."""
-    if record and record.chain.was_given(step):
+def first_cursor(job: Any, record: DataRecord) -> Cursor:
+    """Returns the cursor from which the batches of a commit's chain were made."""
+    if record.cursors:
+        return record.cursors.first
+    return reading_data(job, lambda: converting.cursor_of_function(job.batch, record.places))
+
+
+def batch_totals(job: Any, step: int, reading: Reading | None = None, chain: Chain | None = None) -> Totals:
+    """Makes all of a step's batch as the run with this reading and this chain did, and returns its hashes."""
+    if chain and chain.was_given(step):
         return {}
-    block = Placing(offsets_of(record.places if record else ()))
-    with user_code(f"running batch({step - 1})", remedy=""), placing(block):
+    reading = reading or Reading(job.batch, Cursor())
+    with user_code(f"running batch({step - 1})", remedy=""), reading.batch(step - 1):
         arrays = arrays_of(job.batch(step - 1))
         hashes = hash_plain_arrays("batch", arrays)
         for name, array in arrays.items():
             for first in range(0, array.shape[0] if isinstance(array, Rows) else 0, ROWS_AT_ONCE):
                 hashes |= hash_loaded_rows("batch", name, array[first : first + ROWS_AT_ONCE], first)
     return totals_of(hashes)
+
+
+def load_first_rows(batch: Callable[[int], Any], number: int, name: str = "batch") -> None:
+    """Makes a batch, with one row of each lazy leaf, for the sake of the sources that this calls."""
+    with user_code(f"running {name}({number})", remedy=""):
+        for leaf in jax.tree.leaves(batch(number)):
+            _ = leaf[:1] if isinstance(leaf, Rows) else None

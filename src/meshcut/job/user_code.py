@@ -4,10 +4,10 @@ import traceback
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
+from meshcut.data.placing import making, own_block
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.guarded_reads import guarding_reads
 from meshcut.own_code import installed_path, is_model_file
-from meshcut.places import not_a_jobs_thread
 
 _MOST_LINES = 8
 """JAX's messages can run to pages, so only this many lines are kept."""
@@ -22,7 +22,7 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
     `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through unchanged.
     """
     try:
-        with not_a_jobs_thread(), guarding_reads():
+        with making(own_block()), guarding_reads():  # This thread takes part in no other thread's batch.
             yield
     except MeshcutError:
         raise

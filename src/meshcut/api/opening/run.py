@@ -20,6 +20,7 @@ from meshcut.api.opening.jax_dialect import JaxDialect
 from meshcut.api.opening.job_files import as_this_process_sees_it, running_afresh
 from meshcut.api.training import Request
 from meshcut.backends.executable import Leaf
+from meshcut.data.reading import Reading
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
@@ -27,7 +28,6 @@ from meshcut.job import hashing
 from meshcut.job.hashes import Parts
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
-from meshcut.places import Placing, furthest, placing
 from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
@@ -234,6 +234,10 @@ class Run:
     def _identity(self) -> Parts:
         return hashing.identify(self._checked_job, ())
 
+    @functools.cached_property
+    def _reading(self) -> Reading:
+        return Reading(self._checked_job.batch, self._driven.prepared.cursors.now)
+
     def _take_own_step(self, step: int) -> Answer:
         """Makes the job's own batch on this thread, whose settings and locks it may need, and takes its step."""
         unseen_errors.raise_those_before(self._job.batch, step + 1)
@@ -246,8 +250,8 @@ class Run:
     def _make_step(self, step: int) -> caller.Step:
         """Makes, places and hashes the job's own batch, as a loader would."""
         try:
-            identity, block = self._identity, Placing(self._driven.prepared.program.offsets)
-            with user_code(f"running batch({step})", remedy=""), placing(block):
+            identity = self._identity
+            with user_code(f"running batch({step})", remedy=""), self._reading.batch(step) as made:
                 arrays = self._arrays_of(self._checked_job.batch(step))
                 if self._job.confirm_step:
                     self._job.confirm_step(step)
@@ -260,7 +264,7 @@ class Run:
                 raise error.__cause__ from None
             raise
         named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
-        hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), places=furthest(block.reached))
+        hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), reached=made.reached())
         return caller.Step(HashedBatch(arrays, hashes), sum(array.nbytes for array in arrays))
 
     def _take_owed_step(self) -> None:

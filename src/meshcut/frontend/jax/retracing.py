@@ -19,6 +19,7 @@ from typing import Any
 
 import jax
 
+from meshcut.data.reading import Through
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.equivalence import ValueNumbering
 from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
@@ -86,7 +87,8 @@ def with_checked_batches(job: Job) -> Job:
     eval_batch = CheckedBatches(job, "evaluate", "eval_batch") if job.evaluate else job.eval_batch
     firsts = (0, *job.shape_changes)
     checked = [CheckedBatches(job, "step", "batch", first) for first in firsts]
-    return replace(job, batch=lambda step: checked[bisect.bisect_right(firsts, step) - 1](step), eval_batch=eval_batch)
+    batch = Through(job.batch, lambda step: checked[bisect.bisect_right(firsts, step) - 1](step))
+    return replace(job, batch=batch, eval_batch=eval_batch)
 
 
 class CheckedBatches:

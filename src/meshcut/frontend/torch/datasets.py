@@ -13,8 +13,10 @@ from typing import Any
 import numpy as np
 import torch
 
-from meshcut.corpus import Source, hash_dataset
-from meshcut.data import Examples, Rows, Schedule, shuffled
+from meshcut.corpus import hash_dataset
+from meshcut.data import Examples, Rows, Schedule
+from meshcut.data.sources import Source
+from meshcut.data.stacking import Records
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import ARRAYS, WideRows, leaves_of, map_leaves, requires_grad
@@ -89,27 +91,26 @@ def _batch_of_loader(loader: Any, indices: list[Any], number: int) -> Any:
 class _Batches(Examples):
     """The batches of a dataset. Random augmentations are seeded by the example's position, so a replay is the same."""
 
-    _working_state = (*Examples._working_state, "_form")
     _is_read_late = True
 
     def __init__(self, dataset: Any, batch_size: int, shuffle: bool, name: str) -> None:
-        self._shuffle, self._name = shuffle, name
-        super().__init__(dataset, batch_size)
+        self._name = name
+        super().__init__(dataset, batch_size, shuffle=shuffle)
 
     @cached_property
     def _form(self) -> Any:
         remedy = "Each example must be a nest of arrays or numbers."
         with user_code(f"reading the dataset `{self._name}`", remedy):
-            _ = self._first
-            return self._read(0, seed=0)
+            _ = self.like
+            return self._seeded_example(0, seed=0)
 
     def hash_corpus(self) -> int:
         """Returns a hash of some examples. PyTorch's are not arrays, and may be random."""
         count = len(self._dataset)
-        return hash_dataset([count, *map(self._example, range(0, count, max(count // _HASHED_EXAMPLES, 1)))])
+        return hash_dataset([count, *self.records(range(0, count, max(count // _HASHED_EXAMPLES, 1)), 0)])
 
-    def __call__(self, step: int) -> Any:
-        form, columns = self._form, super().__call__(step)
+    def assemble(self, records: Records) -> Any:
+        form, columns = self._form, super().assemble(records)
 
         def column(name: str, leaf: Any) -> Any:
             if name not in columns:
@@ -125,15 +126,12 @@ class _Batches(Examples):
         batch, rows = self(number), self.examples_a_pass - number * self.batch_size
         return map_leaves(lambda _, x: x[:rows] if isinstance(x, Rows) and rows < self.batch_size else x, batch)
 
-    def _example(self, position: int) -> dict[str, Any]:
-        if not (count := len(self._dataset)):
-            raise BadInput("The dataset has no examples. Check where it reads them from.")
-        passes, index = divmod(position, count)
-        leaves = leaves_of(self._read(shuffled(index, count, str(passes)) if self._shuffle else index, position))
+    def _read(self, index: int, position: int, seed: int) -> dict[str, Any]:
+        leaves = leaves_of(self._seeded_example(index, position))
         arrays = {name: leaf for name, leaf in leaves.items() if isinstance(leaf, ARRAYS)}
         return {name: _as_array(x) for name, x in arrays.items()}
 
-    def _read(self, index: int, seed: int) -> Any:
+    def _seeded_example(self, index: int, seed: int) -> Any:
         with _seeded(seed):
             return _with_arrays(self._dataset[index])
 

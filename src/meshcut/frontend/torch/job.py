@@ -11,6 +11,9 @@ import jax.numpy as jnp
 from jax.sharding import PartitionSpec
 
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
+from meshcut.data import placing
+from meshcut.data.reading import Through
+from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches import Batches, shapes_of
 from meshcut.frontend.torch.calls import TorchDialect
@@ -80,7 +83,7 @@ def job(
     for name, function in (("make", make), ("step", step), ("schedule", schedule), ("evaluate", evaluate)):
         if not callable(function) and (function is not None or name in ("make", "step")):
             raise BadInput(f"The job's `{name}` is a {type(function).__name__}. Make it a function.")
-    make_batch = as_batch_function(batch, batch_size, shuffle, "batch")
+    make_batch = as_feed(as_batch_function(batch, batch_size, shuffle, "batch"))
     batch_size = batch_size.get(0) if isinstance(batch_size, Mapping) else batch_size
     eval_batches = None
     if eval_batch is not None:
@@ -101,7 +104,7 @@ def job(
             mesh,
             init=lambda key: program().init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
             init_reading=lambda key, read: program().init(key, read),
-            batch=it.batch,
+            batch=Through(make_batch, it.batch),
             step=lambda state, batch: program().step(state, batch),
             evaluate=(lambda state, batch: program().evaluate("evaluate", state, batch)) if evaluate else None,
             eval_batch=(lambda steps: it.wall.batch(eval_batches, steps)) if eval_batches else None,
@@ -179,7 +182,7 @@ class _Translation:
 
     def _program(self, number: int, flags: tuple[str, ...]) -> Program:
         if (number, flags) not in self._programs:
-            with jax.core.eval_context(), without_garbage_collection():
+            with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
                 if not self._programs:
                     self.wall.probe(self.shapes[0])
                 self._programs[number, flags] = Program(self.wall.with_flags(flags), number)
@@ -203,7 +206,7 @@ class _Translation:
     @cached_property
     def wall(self) -> Wall:
         """What the host's code runs behind. It has to know the step, so a batch loader records that too."""
-        with jax.core.eval_context(), without_garbage_collection():
+        with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
             return Wall(RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make()))
 
     def prepare_batches(self) -> None:

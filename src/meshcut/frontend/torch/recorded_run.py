@@ -16,7 +16,7 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from meshcut.backends.executable import LAST_BATCH
-from meshcut.corpus import unrecorded
+from meshcut.data.sources import unrecorded
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.torch.batches import Batches, Evaluations, leaves_of
 from meshcut.frontend.torch.branches import GUARD

@@ -12,7 +12,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from meshcut.corpus import recording_sources
+from meshcut.data.reading import Reading
+from meshcut.data.sources import recording_sources
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import as_target, hashing
 from meshcut.job.hashes import find_change, hash_of_batch, totals_of
@@ -35,6 +36,7 @@ class Auditor:
     def __init__(self, setup: ChildSetup, program: Program) -> None:
         self._setup, self._program = setup, program
         self._job: Any = None
+        self._reading: Reading | None = None
 
     def answer(self, order: MakeAgain) -> MadeAgain:
         """Returns the hashes of a range's batches, or why they cannot be made."""
@@ -42,7 +44,11 @@ class Auditor:
             with as_target(self._program.job.accelerator):
                 job = self._job = self._job or self._build(order)
                 began_at, steps = time.monotonic(), range(order.first, order.last + 1)
-                batches = tuple(hash_of_batch(hashing.batch_totals(job, step, order.record)) for step in steps)
+                cursor = hashing.first_cursor(job, order.record)
+                if not self._reading or self._reading.cursor != cursor:
+                    self._reading = Reading(job.batch, cursor)
+                totals = (hashing.batch_totals(job, step, self._reading, order.record.chain) for step in steps)
+                batches = tuple(map(hash_of_batch, totals))
         except MeshcutError as error:
             return order.answer(self._setup.agent, error=f"On {self._setup.machine}: {error}")
         return order.answer(self._setup.agent, batches, time.monotonic() - began_at)

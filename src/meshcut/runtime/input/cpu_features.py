@@ -15,7 +15,6 @@ from typing import Any, NoReturn
 import msgspec
 import numpy as np
 
-from meshcut.places import record_of
 from meshcut.rpc import BlockingChannel, frames
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
@@ -52,9 +51,7 @@ class RestartingChannel(BlockingChannel):
         if isinstance(request, Load):
             self._load = request
         elif isinstance(request, MakeBatches | MakeAgain):
-            features = (
-                record_of(request.record.places) if isinstance(request, MakeAgain) else request
-            ).disabled_features
+            features = (request.record if isinstance(request, MakeAgain) else request).disabled_features
             if variables := environment_without(set(features) - self._disabled):
                 self._start_again(variables, request)
         return request

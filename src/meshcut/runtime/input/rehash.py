@@ -1,17 +1,21 @@
 """A short-lived process that builds a job as a batch loader does, and compares its data with a commit's record.
 
-Its argument is an in-memory file that holds a `Request`, which it replaces by a description of the change, or by None.
+Its argument is an in-memory file that holds a `Request`, which it replaces by an `Answer`.
 """
 
+import itertools
 import os
 import sys
 import time
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
-from meshcut.corpus import recording_sources
+from meshcut.data.lanes import StreamChanged
+from meshcut.data.reading import Reading, feed_of
+from meshcut.data.sources import Source, recording_sources
 from meshcut.errors import MeshcutError
 from meshcut.job import as_target, hashing
 from meshcut.job.audit import ChainAudit, describe_change
@@ -23,6 +27,9 @@ from meshcut.runtime.os import processes
 from meshcut.runtime.os.streams import drop_unwritable_output
 from meshcut.runtime.protocol.coordinator.auditing import REPORT_EVERY_S
 
+MOST_RECORDS_REREAD, MOST_REREADING_S = 64, 0.5
+"""A check before the run reads a stream again until it has passed both of these."""
+
 
 class Request(msgspec.Struct, frozen=True):
     """The job to build, and what to compare it with."""
@@ -30,8 +37,15 @@ class Request(msgspec.Struct, frozen=True):
     source: JobSource
     code: JobCode
     record: DataRecord
-    is_audit: bool = False
-    """Whether to compare every batch, and not only the first and the last."""
+    task: Literal["ends", "audit", "fingerprints"] = "ends"
+    """Whether to compare the first and the last batch, or all of them, or only to hash the sources of the feed."""
+
+
+class Answer(msgspec.Struct, frozen=True):
+    """A description of the change, if there is one, or the fingerprints by name."""
+
+    change: str | None = None
+    fingerprints: dict[str, set[int]] = {}
 
 
 def main(file: Path) -> None:
@@ -44,16 +58,42 @@ def main(file: Path) -> None:
         with as_target(source.accelerator):
             with recording_sources() as sources:
                 job = build_from_file(source, request.code)
-            change = _audit(job, record) if request.is_audit else hashing.compare_ends(job, sources, record)
+            if request.task == "fingerprints":
+                answer = Answer(fingerprints=hashing.fingerprints_of(job))
+            else:
+                answer = Answer(_audit(job, record) if request.task == "audit" else compare_ends(job, sources, record))
     except MeshcutError as error:
-        change = f"an earlier batch can no longer be made. {error}"
-    file.write_bytes(msgspec.msgpack.encode(change))
+        answer = Answer(f"an earlier batch can no longer be made. {error}")
+    file.write_bytes(msgspec.msgpack.encode(answer))
+
+
+def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str | None:
+    """Does what `hashing.compare_ends` does, but leaves it to the loaders to check a long stream that has no state."""
+    began_at, count = time.monotonic(), itertools.count()
+
+    def give_up_if_far(is_behind: bool) -> None:
+        if is_behind and next(count) > MOST_RECORDS_REREAD and time.monotonic() - began_at > MOST_REREADING_S:
+            raise _TooFar
+
+    try:
+        return hashing.compare_ends(
+            job, sources, record, give_up_if_far if record.cursors and feed_of(job.batch) else None
+        )
+    except _TooFar:
+        return None
+    except StreamChanged as changed:
+        return str(changed)
+
+
+class _TooFar(MeshcutError):
+    """A stream has to be read from its start, and that takes long."""
 
 
 def _audit(job: Any, record: DataRecord) -> str | None:
     audit, reported_at = ChainAudit(record.chain, record.chain.first - 1, 0), time.monotonic()
+    reading = Reading(job.batch, hashing.first_cursor(job, record))
     while not audit.changed and (steps := audit.hand_out(began_at := time.monotonic())):
-        totals = (hashing.batch_totals(job, step, record) for step in range(steps[0], steps[1] + 1))
+        totals = (hashing.batch_totals(job, step, reading, record.chain) for step in range(steps[0], steps[1] + 1))
         audit.answer(steps[0], list(map(hash_of_batch, totals)), time.monotonic() - began_at)
         if time.monotonic() - reported_at >= REPORT_EVERY_S:
             reported_at = time.monotonic()

@@ -17,11 +17,14 @@ from typing import Any, cast
 import msgspec
 import numpy as np
 
-from meshcut import places, rpc
+from meshcut import rpc
 from meshcut.backends.executable import SET_PREFIX
-from meshcut.corpus import recording_sources
 from meshcut.data import Rows
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.data.cursor import Cursor, Reached
+from meshcut.data.placing import calling_block, for_shapes, tell_progress
+from meshcut.data.reading import Readings, feed_of
+from meshcut.data.sources import recording_sources
+from meshcut.errors import BadInput, DataFault, MeshcutError
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves
@@ -50,8 +53,8 @@ class Request(msgspec.Struct):
 
     function: str
     step: int
-    offsets: places.HandOver | None = None
-    """Those of the block of `placing` in which the batch is asked for, if there is one."""
+    reading: tuple[str, Cursor] | None = None
+    """The key and the cursor of the reading for which the batch is asked for, if there is one."""
 
 
 class Reply(msgspec.Struct):
@@ -63,7 +66,10 @@ class Reply(msgspec.Struct):
     arrays: dict[str, tuple[str, tuple[int, ...], bytes]]
     error: str | None = None
     corpora: set[int] = msgspec.field(default_factory=set)
-    reached: tuple[places.Place, ...] = ()
+    reached: Reached = Reached()
+    is_data_fault: bool = False
+    is_catching_up: bool = False
+    """Whether it only says that a stream is being read up to its place. The true reply follows."""
     is_held: bool = False
     """Whether it only says that the request waits for an observer. The true reply follows."""
 
@@ -97,10 +103,10 @@ class RemoteJob:
         return self._ask(Request("corpora", 0)).corpora
 
     def _fetch(self, request: Request) -> dict[str, np.ndarray]:
-        block = places.current()
-        reply = self._ask(msgspec.structs.replace(request, offsets=block.hand_over if block else None))
+        block = calling_block()
+        reply = self._ask(msgspec.structs.replace(request, reading=(block.reading, block.cursor) if block else None))
         if block:
-            block.reached += reply.reached
+            block.elsewhere.append(reply.reached)
         return {name: self._receive_array(*leaf) for name, leaf in reply.arrays.items()}
 
     def _receive_array(self, dtype: str, shape: tuple[int, ...], first_part: bytes) -> np.ndarray:
@@ -111,10 +117,13 @@ class RemoteJob:
 
     def _ask(self, request: Request) -> Reply:
         self._channel.send(request)
-        while (reply := self._channel.receive()).is_held:
-            self._held_at = time.monotonic()
+        while (reply := self._channel.receive()).is_held or reply.is_catching_up:
+            if reply.is_catching_up:
+                tell_progress(True)
+            else:
+                self._held_at = time.monotonic()
         if reply.error:
-            raise BadInput(reply.error)
+            raise (DataFault if reply.is_data_fault else BadInput)(reply.error)
         return cast(Reply, reply)
 
 
@@ -125,7 +134,7 @@ class _Maker:
         self.thread = JobThread(job.batch)
         self._job, self._pauses, self._observing = with_checked_batches(job), pauses, of_observers.get()
         self._batch, self._has_loop = job.batch, of_caller.get() is not None
-        self._turn = asyncio.Lock()
+        self._turn, self._readings = asyncio.Lock(), Readings(self._job.batch)
         self._errors: dict[str, tuple[int, Reply]] = {}
         """For each function, the number at which it has raised. That may have left its caches half updated, so the
         error answers for that number and all later ones. Earlier ones are compared with the hashes that they had."""
@@ -143,9 +152,12 @@ class _Maker:
                 await _send(channel, reply)
 
     async def _tell_while_held(self, channel: rpc.Channel) -> None:
-        while self._observing and not channel.closed:
+        while not channel.closed:
+            read = self._readings.records_read
             await asyncio.sleep(HELD_S)
-            if self._observing.holds_up_batches:
+            if self._readings.records_read > read:
+                channel.send(Reply({}, is_catching_up=True))
+            if self._observing and self._observing.holds_up_batches:
                 channel.send(Reply({}, is_held=True))
 
     async def _in_a_pause(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
@@ -175,7 +187,7 @@ class _Maker:
         failed_at, failure = self._errors.get(request.function, (math.inf, Reply({})))
         if request.step >= failed_at or not is_wanted():
             return failure
-        reply = _hash_corpora(self._job) if request.function == "corpora" else _make(self._job, request)
+        reply = _hash_corpora(self._job) if request.function == "corpora" else _make(self._job, request, self._readings)
         if reply.error:
             self._errors[request.function] = request.step, reply
             number = request.step if request.function == "batch" else 0
@@ -225,26 +237,26 @@ def _hash_corpora(job: Job) -> Reply:
     """Finds the sources as `hashing.identify` does, which the command uses on a resume."""
     try:
         with on_host(), user_code("reading the corpus", remedy=""):
-            with recording_sources() as sources:
+            with recording_sources() as sources, for_shapes():
                 for leaf in named_leaves(job.batch(0)).values():
                     if isinstance(leaf, Rows):
                         np.asarray(leaf[:1])
-            return Reply({}, corpora=corpora_of(job, sources))
+            return Reply({}, corpora=set() if feed_of(job.batch) else corpora_of(job, sources))
     except MeshcutError as error:
         return Reply({}, str(error))
 
 
-def _make(job: Job, request: Request) -> Reply:
+def _make(job: Job, request: Request, readings: Readings) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
     if request.function.startswith(SET_PREFIX):
         make = partial(job.batch_of_set, request.function.removeprefix(SET_PREFIX))
-    placing = contextlib.nullcontext() if request.offsets is None else places.placing(places.Placing(request.offsets))
+    placing = readings.of(*request.reading).batch(request.step) if request.reading else contextlib.nullcontext()
     try:
-        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as block:
+        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as made:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
             if request.function == "batch" and request.offsets is not None and job.confirm_step:
                 job.confirm_step(request.step)
     except MeshcutError as error:
-        return Reply({}, f"{error}\n{NOT_AGAIN}")
+        return Reply({}, f"{error}\n{NOT_AGAIN}", is_data_fault=isinstance(error, DataFault))
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
-    return Reply(leaves, reached=places.furthest(block.reached) if block else ())
+    return Reply(leaves, reached=made.reached() if made else Reached())

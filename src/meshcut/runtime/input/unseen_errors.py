@@ -1,6 +1,6 @@
 """Keeps the errors of a job object that its caller has not been shown, for the next run with the same `batch`.
 
-Meshcut makes batches that a loop would not have made yet: ahead of the steps, and in probes. An error there may leave a
+Meshcut makes batches that a loop would not have made yet: ahead of the steps, and in checks. An error there may leave a
 cache half filled, and the run may end before it needs that batch. A later run must not take the cache for whole.
 """
 

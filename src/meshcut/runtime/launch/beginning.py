@@ -106,7 +106,7 @@ def _borrow(
             f"--steps is {training.steps}, and the fork begins at step {commit.step} of {run_dir}. "
             "Give the total, counted from the parent's step 0."
         )
-    parent = Parent(run_dir, saved.run, commit.save, commit.data.places if commit.data else ())
+    parent = Parent(run_dir, saved.run, commit.save, ())
     if run.parent and not commit.data:
-        parent = parent._replace(places=run.parent.places)  # It is itself a fork, at its first commit.
+        parent = parent._replace(places=run.parent.places, cursor=run.parent.cursor)  # It is at a fork's first commit.
     return Beginning(saved, training.like or run, parent, ParentCommit(run_dir, saved, origin.is_fork))

@@ -13,23 +13,26 @@ import subprocess
 from collections.abc import Callable, Sequence
 
 import msgspec
-import numpy as np
 import xxhash
 from msgspec.structs import replace
 
 from meshcut import checkpoint
 from meshcut.backends.registry import worker_environment
 from meshcut.checkpoint.records import SlurmAllocation
-from meshcut.corpus import Source, recording_sources
 from meshcut.data import TokenFiles
-from meshcut.epochs import Reach, with_present_epochs
+from meshcut.data.answers import parse_answers
+from meshcut.data.converting import converted
+from meshcut.data.cursor import Cursor, Cursors
+from meshcut.data.old_places import OldPlaces
+from meshcut.data.reading import feed_of
+from meshcut.data.resuming import fingerprints_of
+from meshcut.data.sources import Source, Streamed, recording_sources
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job import Job, hand_over, hashing
+from meshcut.job import Job, hashing
 from meshcut.job.data_sample import DataSample
 from meshcut.job.frozen import JobCode
-from meshcut.job.hashes import CORPUS, DataRecord, Totals, leaves_in, totals_of
-from meshcut.job.user_code import describe_error, user_code
-from meshcut.places import Places, Record, record_of
+from meshcut.job.going_on import GoingOn, Old
+from meshcut.job.hashes import DataRecord
 from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.input import cpu_features, rehash, unseen_errors
 from meshcut.runtime.launch.beginning import Beginning
@@ -38,14 +41,12 @@ from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.protocol.audit import AuditRequest, chain_ends
 from meshcut.runtime.protocol.coordinator.auditing import explain_change
 from meshcut.sharding import Mesh
-from meshcut.turns import passing_errors
 
 POLL_S = 0.05
-FAR_BATCH_LIMIT_S = 30.0
 
 
 class DataCheck:
-    """Compares a job's data with that of the commit which the command is to go on from.
+    """Compares a job's data with that of the commit which the command is to go on from, and finds its cursor.
 
     `sources` are those that were made while the job was built.
     """
@@ -53,8 +54,7 @@ class DataCheck:
     def __init__(
         self, job: Job, sources: Sequence[Source], training: Training, log: checkpoint.CommitLog, beginning: Beginning
     ) -> None:
-        self._given_batch = getattr(training.job, "batch", None)
-        unseen_errors.raise_those_before(self._given_batch, training.steps)
+        unseen_errors.raise_those_before(getattr(training.job, "batch", None), training.steps)
         self.sample: DataSample = {}
         with recording_sources() as called:
             self.data_hash = _hash_first_batch(job, self.sample)
@@ -64,124 +64,158 @@ class DataCheck:
                 "Two calls of batch(0) gave different values, so a resumed run would see other data. "
                 "Make each batch from its step alone, as with np.random.default_rng(step)."
             )
-        self._job, self._sources, self._has_file = job, [*sources, *called], bool(training.job_file)
-        files = (path for each in self._sources if isinstance(each, TokenFiles) for path in each._paths)
-        self.token_files = tuple(dict.fromkeys(files)) if self._has_file else ()
-        self._reach = Reach(training.steps, FAR_BATCH_LIMIT_S if self._has_file else 0.0)
+        self._job, self._training, self._beginning, self._feed = job, training, beginning, feed_of(job.batch)
+        self._sources = [*sources, *called]
+        every = [*self._sources, *(self._feed.given if self._feed else ())]
+        files = (path for each in every if isinstance(each, TokenFiles) for path in each._paths)
+        self.token_files = tuple(dict.fromkeys(files)) if training.job_file else ()
         recorded = beginning.run if training.from_step else log.run
         self._recorded_hash = recorded.invocation.data_hash if recorded else ""
-        self._start = beginning.checkpoint
-        record = self._start.commit.data if self._start else None
-        self._is_new_fork = beginning.borrowed is not None and beginning.borrowed.is_copied
-        self.places: Places = record.places if record else beginning.parent.places if beginning.parent else ()
+        self._start, self._step = beginning.checkpoint, beginning.step
+        self._record = record = self._start.commit.data if self._start else None
+        self._answers = parse_answers(training.place)
+        self._going_on = GoingOn(job, self._sources, self._step, self._answers, self._fingerprints)
+        self._own_fingerprints: dict[str, set[int]] = {}
+        self.cursors = Cursors()
+        self.disabled_features = record.disabled_features if record else ()
         self.notes: list[str] = []
         """Where each source goes on, if the data may have changed."""
         self.commit_of_other_data: checkpoint.Save | None = None
         """The commit, if the run may go on from it with other batches."""
+        shares_iterator = any(isinstance(each, Streamed) and each.has_one_iterator for each in every)
         self.audit = AuditRequest(
             log.generation,
             step=record.chain.last if record and not (beginning.borrowed or record.chain.is_empty) else None,
             is_waived="data" in training.allow_changes,
-            waits_for_training=not training.job_file and any(source.is_sequential for source in self._sources),
+            waits_for_training=not training.job_file and shares_iterator,
             allocation=_slurm_allocation(),
         )
 
+    @property
+    def placed(self) -> tuple[int, ...]:
+        """The `Program.placed`."""
+        return tuple(sorted(each for name in self._answers for each in self._fingerprints(name)))
+
     def find_change(self, compared: Job, source: JobSource, code: JobCode | None) -> str | None:
-        """Describes how the data differs from the run's, if it does and may not.
+        """Finds the cursors. It describes how the data differs from the run's, if it does and may not.
 
         A batch may depend on the mesh, so it is enough if `compared`, the job for the run's own mesh, has the run's
         data. Until a commit has recorded any, only the first batch is compared, with the last command's.
         """
         self._source, self._code = source, code
-        errors: dict[int, Exception] = {}
-        token = passing_errors.set(None if self._has_file else errors)
-        try:
-            if not (change := self._find_change(compared, source)) and self._start and isinstance(self.places, Record):
-                self.places = with_present_epochs(self._job.batch, self.places, self._start.commit.step, self._reach)
-        finally:
-            passing_errors.reset(token)
-            for number, error in errors.items():
-                unseen_errors.note(self._given_batch, number, describe_error(error, f"running batch({number})"))
-        unseen_errors.raise_those_before(self._given_batch, self._reach.steps)
-        return change
-
-    def _find_change(self, compared: Job, source: JobSource) -> str | None:
-        if self.audit.is_waived or self._is_new_fork:
-            self._begin_new_chain()
+        borrowed, record = self._beginning.borrowed, self._record
+        if self._training.like:
+            self._begin_new_chain(self._as_the_run_went_on())
             return None
-        if not self._start or not (record := self._start.commit.data):
-            self._begin_new_chain()
+        stored = self._stored
+        if self._going_on.is_told_to_move(stored.now):
+            self.audit = replace(self.audit, is_waived=True)
+        if self.audit.is_waived or borrowed:
+            self._allow_change()
+            return None
+        if not self._start or not record:
+            self._begin_new_chain(self._going_on.as_before(stored.now))
             is_same = self._recorded_hash in ("", self.data_hash) or self._recorded_hash == _hash_first_batch(compared)
             return None if is_same else "batch(0) has other values than it had before"
 
-        change, own_mesh = self._change_in(self._job, source.mesh, record), self._start.batch_mesh
-        if change and own_mesh != Mesh.of(source.mesh):
-            self._begin_new_chain()
-            return self._change_in(compared, own_mesh.sizes, record)
+        own_mesh = self._start.batch_mesh
+        if own_mesh == Mesh.of(source.mesh):
+            self._going_on.require_same_sources(stored.now)
+        elif self._change:
+            if not (change := self._change_in(compared, own_mesh.sizes, record)):
+                self._allow_change()
+            return change
+        if self._change:
+            return self._change
+        self.cursors = replace(stored, now=self._going_on.as_before(stored.now))
         self.data_hash = self._recorded_hash or self.data_hash
-        return change
-
-    def _change_in(self, job: Job, mesh: dict[str, int], record: DataRecord) -> str | None:
-        change = hashing.compare_ends(job, self._sources, record)
-        if change and self._code:
-            with contextlib.suppress(_Failed):
-                return _compare_as_a_loader(rehash.Request(replace(self._source, mesh=mesh), self._code, record))
-        return change
-
-    def _begin_new_chain(self) -> None:
-        """Lets the run go on with other batches. Each of the job's sources takes over the place in its corpus."""
-        self.commit_of_other_data = self._start.commit.save if self._start else None
-        record, data = record_of(self.places), self._start.commit.data if self._start else None
-        is_empty = replace(record, disabled_features=()) == Record()
-        if not self._start or not self._start.commit.step or (is_empty and not self._sources):
-            return
-        lacks_places = self.places == () and (data is None or data.corpus is not None)
-        facts = self._is_as_before, self._may_have_same_corpus, lacks_places, self._was_given, self._has_same_corpus
-        with user_code("reading the corpus", remedy=""):
-            commit = hand_over.Commit(self._start.commit.step, record, *facts, self._reach)
-            self.places, self.notes = hand_over.hand_over(self._job, commit, self._has_file)
-
-    def _is_as_before(self) -> bool:
-        if not (self._start and (record := self._start.commit.data)):
-            return not (self.audit.is_waived or self._is_new_fork)
-        with contextlib.suppress(BadInput):
-            return self._change_in(self._job, self._source.mesh, record) is None
-        return False
-
-    def _was_given(self, step: int) -> bool:
-        record = self._start.commit.data if self._start else None
-        return record is not None and record.chain.last_given(step) >= step
-
-    def _may_have_same_corpus(self) -> bool:
-        """A commit has only one hash of all its corpora, so a job with several may share any of them."""
-        if not (self._start and (record := self._start.commit.data)):
-            return True
-        is_mixture = len({each.order.hash for each in self._sources}) > 1 and not self.places
-        return is_mixture or self._has_same_corpus() or self._has_same_start(record)
-
-    def _has_same_corpus(self) -> bool:
-        record = self._start.commit.data if self._start else None
-        return record is not None and record.corpus == self._identity.get(CORPUS)
-
-    def _has_same_start(self, record: DataRecord) -> bool:
-        if record.first_row:
-            return record.first_row == leaves_in(self._identity, "first_row")
-        sizes = {each.batch_size for each in record_of(self.places).hand_over.offsets}
-        return any(record.first_batch == self._hash_whole_first_batch(size) for size in (None, *sizes))
-
-    def _hash_whole_first_batch(self, size: int | None) -> dict[str, int] | None:
-        """Hashes batch(0) as plain arrays, which is how a job object's rows reach the loader, at some batch size."""
-        with contextlib.ExitStack() as stack, contextlib.suppress(Exception):  # The job may need its own size.
-            for source in (each for each in self._sources if size and not each.is_sequential):
-                stack.callback(setattr, source, "batch_size", source.batch_size)
-                source.batch_size = size or source.batch_size
-            arrays = {name: np.asarray(each) for name, each in hashing.arrays_of(self._job.batch(0)).items()}
-            return leaves_in(totals_of(hashing.hash_plain_arrays("first_batch", arrays)), "first_batch")
+        if not record.cursors and stored.first.since:  # An earlier release has moved it, by rules that are gone.
+            self.audit = replace(self.audit, is_waived=True)
+            self._begin_new_chain(self.cursors.now)
         return None
 
     @functools.cached_property
-    def _identity(self) -> Totals:
-        return totals_of(hashing.identify(self._job, self._sources))
+    def _old_places(self) -> OldPlaces | None:
+        """What the commit holds, if an earlier release has written it."""
+        parent = self._beginning.parent
+        if self._record:
+            return None if self._record.cursors else self._record.places
+        if not self._step or (parent and parent.cursor):
+            return None
+        return parent.places if parent else ()
+
+    @functools.cached_property
+    def _stored(self) -> Cursors:
+        """The commit's cursors. Those of an earlier format are only right for a job that is as it was."""
+        places, parent = self._old_places, self._beginning.parent
+        if places is not None:
+            return hashing.reading_data(self._job, lambda: converted(self._job.batch, places, self._step))
+        if self._record and self._record.cursors:
+            return self._record.cursors
+        if self._step and parent and parent.cursor:  # A fork's first commit has no data of its own.
+            return Cursors.beginning(self._step, parent.cursor)
+        return Cursors.beginning(self._step, Cursor(self._training.seed))
+
+    def _as_the_run_went_on(self) -> Cursor:
+        """Returns the cursor for a look into a run, which repeats what that did. Its job's data may differ."""
+        later, origin, cursor = self._training.replayed_data, self._training.origin, self._stored.now
+        forked = self._training.like and self._training.like.parent
+        if later and later.chain.first == self._step + 1 and (later.cursors or not (self._feed and self._step)):
+            cursor = hashing.first_cursor(self._job, later)
+        elif origin and not origin.held and forked and forked.cursor:  # The commit is the parent's.
+            cursor = forked.cursor
+        elif later and not self._step:
+            cursor = Cursor(later.cursors.now.seed if later.cursors else 0)
+        sources = {name: replace(standing, fingerprint=None) for name, standing in cursor.sources.items()}
+        return replace(cursor, sources=sources, replaced=())
+
+    def _allow_change(self) -> None:
+        record, places = self._record, self._old_places
+
+        def has_same_corpus() -> bool:
+            return record is not None and hashing.has_old_corpus(self._job, self._sources, record)
+
+        old = None if places is None else Old(places, not record or record.corpus is not None, has_same_corpus)
+        self._begin_new_chain(self._going_on.after_a_change(self._stored.now, old, self._is_as_before))
+        self.notes = self._going_on.describe(self.cursors.now) if self._step or self._answers else []
+
+    def _begin_new_chain(self, cursor: Cursor) -> None:
+        self.commit_of_other_data = self._start.commit.save if self._start else None
+        self.cursors = Cursors.beginning(self._step, cursor)
+
+    def _is_as_before(self) -> bool:
+        try:
+            return self._record is not None and self._change is None
+        except BadInput:
+            return False
+
+    @functools.cached_property
+    def _change(self) -> str | None:
+        assert self._record
+        return self._change_in(self._job, self._source.mesh, self._record)
+
+    def _change_in(self, job: Job, mesh: dict[str, int], record: DataRecord) -> str | None:
+        change = rehash.compare_ends(job, self._sources, record)
+        if change and self._code:
+            with contextlib.suppress(_Failed):
+                return _ask_as_a_loader(rehash.Request(replace(self._source, mesh=mesh), self._code, record)).change
+        return change
+
+    def _fingerprints(self, name: str) -> set[int]:
+        """Returns those of a name's sources. If the commit has none of them, a process like a loader's adds its own."""
+        assert self._feed
+        if name not in self._own_fingerprints:
+            self._own_fingerprints[name] = fingerprints_of(self._feed, name)
+        own, known = self._own_fingerprints[name], {each.fingerprint for each in self._stored.now.sources.values()}
+        return own if own & known or known <= {None} else own | self._loaders_fingerprints.get(name, set())
+
+    @functools.cached_property
+    def _loaders_fingerprints(self) -> dict[str, set[int]]:
+        with contextlib.suppress(_Failed):
+            if self._code and self._record:
+                request = rehash.Request(self._source, self._code, self._record, "fingerprints")
+                return _ask_as_a_loader(request).fingerprints
+        return {}
 
 
 def audit_alone(program: Program, log: checkpoint.CommitLog, is_stopped: Callable[[], object]) -> None:
@@ -193,7 +227,7 @@ def audit_alone(program: Program, log: checkpoint.CommitLog, is_stopped: Callabl
             if program.code is None:
                 raise _Failed("this machine's agent has left")
             source = replace(program.job, mesh=end.batch_mesh.sizes)
-            change = _compare_as_a_loader(rehash.Request(source, program.code, end.commit.data, True), is_stopped)
+            change = _ask_as_a_loader(rehash.Request(source, program.code, end.commit.data, "audit"), is_stopped).change
         except _Failed as why:
             raise MeshcutError(f"The earlier batches could not be checked: {why}. Run the command again.") from None
         if change:
@@ -215,21 +249,20 @@ def _hash_first_batch(job: Job, sample: DataSample | None = None) -> str:
     return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(sorted(hashing.hash_first_batch(job, sample).items())))
 
 
-def _compare_as_a_loader(request: rehash.Request, is_stopped: Callable[[], object] = bool) -> str | None:
-    """Returns the change that a process with a batch loader's environment finds."""
+def _ask_as_a_loader(request: rehash.Request, is_stopped: Callable[[], object] = bool) -> rehash.Answer:
+    """Returns what a process with a batch loader's environment finds."""
     with contextlib.closing(processes.MemoryFile("rehash")) as file, orphans.ended_with_this_command():
         file.replace(msgspec.msgpack.encode(request))
-        features = cpu_features.environment_without(record_of(request.record.places).disabled_features)
+        features = cpu_features.environment_without(request.record.disabled_features)
         with processes.start_module(rehash.__name__, [file.fd], worker_environment() | features) as child:
             try:
                 while child.poll() is None:
                     if is_stopped():
-                        return None
+                        return rehash.Answer()
                     with contextlib.suppress(subprocess.TimeoutExpired):
                         child.wait(POLL_S)
             finally:
                 child.kill()
         if child.returncode:
             raise _Failed(f"the process that makes them {processes.describe_exit(child.returncode)}")
-        change: str | None = msgspec.msgpack.decode(processes.map_file(file.path))
-        return change
+        return msgspec.msgpack.decode(processes.map_file(file.path), type=rehash.Answer)

@@ -16,8 +16,10 @@ from msgspec import UNSET, UnsetType
 from meshcut import storage
 from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Checkpoint, Etcd, Run, Storage, storage_of
+from meshcut.data.answers import parse_answers
 from meshcut.errors import BadInput, require_utf8
 from meshcut.job.frozen import JobCode
+from meshcut.job.hashes import DataRecord
 from meshcut.job.jax_settings import JaxSettings, callers_settings
 from meshcut.job.submitted import read_source
 from meshcut.plain_numbers import convert_fields
@@ -110,6 +112,10 @@ class Training:
     # accidental change would then go unnoticed. Name only what you have changed on purpose (journal/switches.md).
     allow_changes: frozenset[str] = frozenset()
     """The members of CHANGES that may differ from what the run has recorded."""
+    place: Mapping[str, str | int] | Sequence[str] = ()
+    """Where the sources that have changed go on, by name: "keep", "start" or the number of an example."""
+    replayed_data: DataRecord | None = None
+    """For a replay, what the next commit records of the data, since the run may have gone on from another place."""
     drop_leaves: Patterns = ()
     """Regular expressions for the commit's leaves that a change of state may drop, although it adds others."""
     # A timeline shows which worker or collective holds up a step. It is off because its size grows with the workers and
@@ -228,6 +234,7 @@ class Training:
         for name in ("allow_changes", "readmit"):
             names = given.split(",") if isinstance(given := getattr(self, name), str) else given or ()
             object.__setattr__(self, name, frozenset(filter(None, names)))
+        object.__setattr__(self, "place", parse_answers(self.place or ()))
         if not -(2**63) <= self.seed < 2**63:
             raise BadInput(f"--seed is {self.seed}. It must fit in 64 bits.")
         if self.step_deadline_s is not UNSET and not self.step_deadline_s > 0:

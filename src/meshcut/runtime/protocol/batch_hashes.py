@@ -9,7 +9,7 @@ a plain array:
     "rate"             5           5          5
 
 The leader grants a step only once the machines agree on every part that they share, and the totals are those that the
-step had before. A commit records the totals of its step, and the chain of all the batches so far.
+step had before. A commit records the totals of its step, the chain of all the batches so far, and the cursor.
 
 Nobody would vouch for row 64 if machine b had a stale copy of the data. So each machine also loads and hashes the rows
 of the next, unless the leaf says that they are the same everywhere.
@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from meshcut.data.cursor import Cursor, Cursors, Reached, find_misread
 from meshcut.job.hashes import (
     IDENTITY,
     Chain,
@@ -32,16 +33,10 @@ from meshcut.job.hashes import (
     hash_of_batch,
     totals_of,
 )
-from meshcut.places import HandOver, Place, Places, Record, record_of
 
 ADVICE = (
     "A batch must depend on nothing but its step. Its files must stay the same on every machine, and so must "
     "the way in which its libraries round floats."
-)
-MISPLACED = (
-    "batch({batch}) would repeat or skip examples. A stage of its Schedule keeps its batches, or calls a source too "
-    "rarely for its place to be found. Make the present stage's function the job's `batch`, and resume with "
-    "--allow-change data. Each source then goes on from the place that the run has recorded."
 )
 MOST_MACHINES_NAMED = 4
 
@@ -52,8 +47,8 @@ class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
     own: Parts
     checked: Parts = {}
     """The rows that it has loaded only to check another machine's."""
-    places: tuple[Place, ...] = ()
-    """How far the sources that the batch has called have come."""
+    reached: Reached = Reached()
+    """The places that its rows have come to."""
     is_given: bool = False
     """Whether the run's caller has given the batch. It then has no hashes, since nobody could make it again."""
     features: tuple[str, ...] | None = None
@@ -76,27 +71,31 @@ class Dispute(NamedTuple):
 class BatchHistory:
     """The leader's memory of the data: the totals of each step since the latest commit, over all its generations.
 
-    `places` are those that its command has found, which count where a new chain begins.
+    `cursors` are those that its command has found. They count where a new chain begins, and at the command's commit.
     """
 
-    def __init__(self, places: Places = ()) -> None:
-        self._first_places = record_of(places)
+    def __init__(self, cursors: Cursors | None = None, disabled_features: tuple[str, ...] = ()) -> None:
+        self._commands = cursors or Cursors()
         self._totals: dict[int, Totals] = {}
         self._identity: Totals = {}
-        self._chains: dict[int, tuple[Chain, Record]] = {}
+        self._chains: dict[int, tuple[Chain, Cursors]] = {}
         self._common_features: set[str] | None = None
         """Those that all machines had at the first batch of the chain, if this leader has seen that."""
-        self.disabled_features = self._first_places.disabled_features
-        """The `Record.disabled_features` for the next generation."""
+        self.disabled_features = disabled_features
+        """The `DataRecord.disabled_features` for the next generation."""
 
     def begin_at(self, committed: DataRecord) -> None:
         """Goes on from the commit that a generation starts with, and takes the data's identity unless it is known."""
         self._identity = self._identity or committed.identity
-        record, found = record_of(committed.places), self._first_places.hand_over
-        if _without_epochs(found) == _without_epochs(record.hand_over):
-            record = msgspec.structs.replace(record, hand_over=found)  # The command may have found other epochs.
-        self._chains[committed.chain.last] = committed.chain, record
-        self._disable(record_of(committed.places).disabled_features)
+        cursors = committed.cursors or self._commands
+        if cursors.step == self._commands.step:
+            cursors = msgspec.structs.replace(cursors, now=self._commands.now)
+        self._chains[committed.chain.last] = committed.chain, cursors
+        self._disable(committed.disabled_features)
+
+    def cursor_after(self, step: int) -> Cursor:
+        """Returns the cursor from which loaders make the batches after a step."""
+        return (self._chains[step][1] if step in self._chains else self._commands).now
 
     def admit(self, step: int, by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> Dispute | None:
         """Compares every agent's hashes of a step, and remembers them unless it returns a dispute."""
@@ -123,19 +122,20 @@ class BatchHistory:
                 return Dispute(step, f"on {name_of(agent)}, {change}. {ADVICE}", agent)
         if found := find_disagreement(by_agent, name_of):
             return Dispute(step, f"{describe(found[0], step)} {found[1]}. {ADVICE}")
+        if misread := find_misread({agent: hashes.reached for agent, hashes in by_agent.items()}):
+            one, other = sorted(map(name_of, misread[1:]))
+            return Dispute(step, f'the source "{misread[0]}" has other records on {one} than on {other}. {ADVICE}')
         totals = totals_of(
             {part: value for each in by_agent.values() for part, value in (each.own | each.checked).items()}
         )
         if change := find_change(self._totals.setdefault(step, totals), totals, step):
             return Dispute(step, f"on {_list([*map(name_of, by_agent)], 'or')}, {change}. {ADVICE}")
         self._identity = self._identity or {key: value for key, value in totals.items() if key[0] in IDENTITY}
-        chain, places = self._chains.get(step - 1, (Chain(step, step - 1), self._first_places))
-        reached = [place for hashes in by_agent.values() for place in hashes.places]
-        if any(map(places.is_contradicted_by, {place for place in reached if place.is_unproven})):
-            return Dispute(step, MISPLACED.format(batch=step - 1))
+        chain, cursors = self._chains.get(step - 1, (Chain(step, step - 1), self._commands))
         is_given = any(hashes.is_given for hashes in by_agent.values())
         chain = chain.then_given() if is_given else chain.then(hash_of_batch(totals))
-        self._chains[step] = chain, places.after(reached)
+        cursors = cursors.after(step, (hashes.reached for hashes in by_agent.values()))
+        self._chains[step] = chain, Cursors.beginning(step, cursors.now) if chain.is_empty else cursors
         return None
 
     def chain_at(self, step: int) -> Chain | None:
@@ -147,19 +147,13 @@ class BatchHistory:
         """Returns what a commit of this step records, or None if it has had no batch."""
         if step not in self._totals:
             return None
-        chain, places = self._chains[step]
-        places = msgspec.structs.replace(places, disabled_features=self.disabled_features)
-        return DataRecord.of(chain, self._totals[step] or self._identity, places)
+        chain, cursors = self._chains[step]
+        return DataRecord.of(chain, self._totals[step] or self._identity, cursors.to_store(), self.disabled_features)
 
     def forget_until(self, committed: int) -> None:
         """Forgets the steps that will not be replayed."""
         self._totals = {step: totals for step, totals in self._totals.items() if step > committed}
         self._chains = {step: chain for step, chain in self._chains.items() if step >= committed}
-
-
-def _without_epochs(hand_over: HandOver) -> HandOver:
-    offsets = tuple(msgspec.structs.replace(each, epoch=0) for each in hand_over.offsets)
-    return msgspec.structs.replace(hand_over, offsets=offsets)
 
 
 def find_disagreement(by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> tuple[Subject, str] | None:

@@ -169,6 +169,9 @@ class Replay:
     def _fields(self, origin: Origin | None, step: int, searches: bool) -> dict[str, Any]:
         subject, metrics = self._subject, self._record.metrics_that_turned_nan(step)
         fields: dict[str, Any] = subject.as_it_ran(self._run, origin) | {"steps": step}
+        start = origin.step or 0 if origin else 0
+        later = (commit.data for at, commit in sorted(self._commits.items()) if at > start and commit.data)
+        fields["replayed_data"] = next(later, None)
         if searches or step in self._record.nans or metrics or subject.scratch_dir:
             self._note(f"The search for a NaN compiles step {step} again, and runs it up to 60 times or so.")
             self._search = Search(subject.cap_bytes(self._run), metrics, always_commits=bool(self._saved))

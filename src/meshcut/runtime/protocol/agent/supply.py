@@ -69,6 +69,14 @@ class Supply:
             self._sent_lease = lease
             self._effects += [s.ToChild(child.id, lease) for child in self._processes.by_rank.values()]
 
+    def catch_up(self, now: float, progress: MachineProgress | None, machine: str) -> None:
+        """Notes that the loader is reading its way to a place in a stream, and so is not stuck."""
+        if (loader := self._processes.loader) and loader.old_batch_began_at is not None:
+            loader.old_batch_began_at = now
+        if progress and progress.catch_up(now):
+            reason = f"{machine} is reading through a stream to reach the batch of step {progress.batches_until + 1}"
+            self._effects.append(s.Record("waiting", {"reason": reason}))
+
     def replace_stuck_loader(self, now: float, progress: MachineProgress, stall_limit_s: float) -> None:
         """Tries a new process, which often helps. The limit doubles, so a batch that is only slow gets done."""
         limit_s = stall_limit_s * (2 ** (progress.loader_restarts + 1) - 1) + HAND_OVER_S

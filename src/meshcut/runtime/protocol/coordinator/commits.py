@@ -11,7 +11,6 @@ from meshcut.checkpoint import Save
 from meshcut.checkpoint.log.retention import least_room
 from meshcut.checkpoint.records import bases_of
 from meshcut.checkpoint.shards import digest
-from meshcut.places import Places
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHistory
@@ -25,9 +24,9 @@ COMMITS_AFTER_A_FULL_DISK = 100
 class Commits:
     """What the log last said, and what has been reported of it."""
 
-    def __init__(self, places: Places, log_queue: LogWriteQueue, effects: list[s.Effect]) -> None:
+    def __init__(self, batches: BatchHistory, log_queue: LogWriteQueue, effects: list[s.Effect]) -> None:
         self.log: s.LogState | None = None
-        self.batches = BatchHistory(places)
+        self.batches = batches
         self.abandoned: Save | None = None
         """The last save that has failed for good."""
         self._damage_found_at = 0

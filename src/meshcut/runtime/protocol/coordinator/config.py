@@ -4,7 +4,7 @@ import msgspec
 
 from meshcut.checkpoint import Commit, Save
 from meshcut.checkpoint.records import Bar
-from meshcut.places import Places
+from meshcut.data.cursor import Cursors
 from meshcut.runtime.protocol.audit import AuditRequest
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
 from meshcut.runtime.protocol.plans import SHRINK_AFTER_S, Plan
@@ -65,8 +65,9 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     links: ExpectedLinks | None = None
     commit_of_other_data: Save | None = None
     """The commit that the command starts from, if it has been allowed to go on with other batches."""
-    places: Places = ()
-    """Where the job's sources go on from, after that commit."""
+    cursors: Cursors = Cursors()
+    """Where the job's sources go on from, after the commit that the command starts from."""
+    disabled_features: tuple[str, ...] = ()
     audit: AuditRequest | None = None
     parent: Commit | None = None
     copies_parent: bool = False

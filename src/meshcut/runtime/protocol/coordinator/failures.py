@@ -63,7 +63,7 @@ class Failures:
             return
         fields = {"step": step, "cause": fault.cause.name.lower(), "reason": fault.reason, "suspect": fault.suspect}
         self._effects.append(s.Record("failure", fields))
-        may_wait = not self._retries.count(Cause.ERROR)
+        may_wait, is_the_jobs = not self._retries.count(Cause.ERROR), fault.cause in (Cause.ERROR, Cause.DATA)
         if fault.cause in (Cause.MEMORY, Cause.RULE):
             # The step is not tried again. Those before it are replayed and committed, unless this was that very replay.
             is_replay = self.overrun is not None and step > last_step
@@ -71,7 +71,7 @@ class Failures:
             yield EndAfter(last_step)
             if is_replay or last_step <= (self._commits.step or 0):
                 yield End(None)
-        elif fault.cause is Cause.ERROR and self._membership.demote_newcomer(now, fault.suspect, may_wait):
+        elif is_the_jobs and self._membership.demote_newcomer(now, fault.suspect, may_wait):
             yield Reassign()  # The fault says nothing about the job, so it does not count against the run.
         elif (diagnosis := self._retries.add(now, fault, step)) and not self._membership.has_untried_cure(fault):
             yield End(diagnosis)

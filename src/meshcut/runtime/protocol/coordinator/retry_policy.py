@@ -4,6 +4,7 @@ from meshcut.runtime.protocol.messages import Cause, Fault
 
 ALLOWED = {
     Cause.DAMAGE: 1,
+    Cause.DATA: 1,
     Cause.DIVERGENCE: 3,
     Cause.ERROR: 3,
     Cause.STORAGE: 3,

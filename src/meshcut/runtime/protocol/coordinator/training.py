@@ -80,7 +80,8 @@ class Training:
         nans = commit.nans if commit and not config.stops_on_nan else ()
         if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
-        start = msgspec.structs.replace(start, disabled_features=commits.batches.disabled_features)
+        cursor = commits.batches.cursor_after(start.step)
+        start = msgspec.structs.replace(start, disabled_features=commits.batches.disabled_features, cursor=cursor)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
         state.ends = PlannedEnds(window, state.confirming, min(self.doubts.last_reported(config), last_step))
         state.ends.program_until = last_step if last_step < config.last_step else None

@@ -7,6 +7,7 @@ from meshcut.checkpoint.log.retention import least_room
 from meshcut.checkpoint.records import Reused
 from meshcut.checkpoint.shards import digest
 from meshcut.checkpoint.shards.replicas import ReplicaHashes
+from meshcut.data.cursor import Cursor
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.metrics import ArrayMetric, Metrics
 
@@ -118,7 +119,9 @@ class Start(msgspec.Struct, frozen=True):
     identity: Identity | None = None
     """The log as of this generation's beginning. Workers save only in the directory that has it."""
     disabled_features: tuple[str, ...] = ()
-    """The `Record.disabled_features` with which its batches are made."""
+    """The `DataRecord.disabled_features` with which its batches are made."""
+    cursor: Cursor = Cursor()
+    """Where the data stands after `step`."""
 
     def save_of(self, generation: int, step: int) -> Save:
         """Returns the save that holds the state after a step of the generation that begins so, if any does."""

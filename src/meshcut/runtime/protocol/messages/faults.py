@@ -25,6 +25,8 @@ class Cause(enum.IntEnum):
     CORRUPTION = enum.auto()
     """A worker is known to have computed wrongly, and its machine is barred."""
     ERROR = enum.auto()
+    DATA = enum.auto()
+    """The data cannot make a batch, and trying again would not help."""
     DAMAGE = enum.auto()
     MEMORY = enum.auto()
     """A worker was refused an allocation that would have broken its bound."""

@@ -1,6 +1,7 @@
 """The messages between an agent and its children, the workers and the batch loader. They arrive in order."""
 
 from meshcut.checkpoint import Save
+from meshcut.data.cursor import Cursor
 from meshcut.job.hashes import Totals
 from meshcut.rpc.links import Traffic
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
@@ -76,6 +77,8 @@ class MakeBatches(Message, frozen=True):
     """The `Assignment.checked_ranks`."""
     disabled_features: tuple[str, ...] = ()
     """The `Start.disabled_features`."""
+    cursor: Cursor = Cursor()
+    """A cursor from before `first`, for a loader that has none of this generation."""
 
 
 class MakeSetBatches(MakeBatches, frozen=True):
@@ -108,6 +111,8 @@ class Heartbeat(Message, frozen=True):
     may_overrun: bool = False
     """Whether it may only seem stuck, because its device cannot report from inside an operation that takes long."""
     traffic: Traffic = Traffic()
+    records_read: int = 0
+    """How many records a loader has read since its last heartbeat, on its way to a place or to fill a window."""
     is_held: bool = False
     """Whether a loader's batch is waiting for an observer, which may take as long as it likes."""
 

@@ -1,0 +1,146 @@
+"""Works out the cursor with which a command goes on from a commit, or says why the job's data cannot go on from there.
+
+The rules are in meshcut.data: resuming.py for a feed, and calls.py for a plain function.
+"""
+
+import functools
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from meshcut.corpus import is_from_grain
+from meshcut.data import Examples, Schedule, calls, converting
+from meshcut.data.cursor import Called, Cursor, furthest
+from meshcut.data.feed import Feed
+from meshcut.data.old_places import OldPlaces
+from meshcut.data.reading import Reading, feed_of, unwrapped
+from meshcut.data.resuming import Resumption
+from meshcut.data.sources import Indexed, Source, recording_sources
+from meshcut.errors import BadInput
+from meshcut.job import hashing
+from meshcut.job.definition import Job
+
+T = TypeVar("T")
+
+COMING_BATCHES = 2
+"""So many of a function's next batches are made, so that a changed source is refused before the run starts."""
+
+
+@dataclass(frozen=True)
+class Old:
+    """What is known of a commit of an earlier format."""
+
+    places: OldPlaces
+    may_have_sources: bool
+    """Whether its job may have had sources, although it holds no places."""
+    has_same_corpus: Callable[[], bool]
+
+
+class GoingOn:
+    """The cursors with which a job can go on after a step. `sources` are those that it is known to have."""
+
+    def __init__(
+        self,
+        job: Job,
+        sources: Sequence[Source],
+        step: int,
+        answers: Mapping[str, str],
+        fingerprints: Callable[[str], set[int]],
+    ) -> None:
+        self._job, self._sources, self._step, self._answers = job, sources, step, answers
+        self._feed, self._fingerprints = feed_of(job.batch), fingerprints
+        if answers and not self._feed:
+            raise BadInput(
+                "--place is for the sources of a meshcut.data.Feed, and this job's `batch` is a plain function. Say "
+                "where its calls go on in the job, with source.starting(call=K, example=N)."
+            )
+
+    def is_told_to_move(self, cursor: Cursor) -> bool:
+        """Returns whether a `--place` has yet to be carried out."""
+        return bool(self._answers) and bool(self._reading(lambda: self._resumption.pending(cursor, self._answers)))
+
+    def require_same_sources(self, cursor: Cursor) -> None:
+        """Refuses a feed with a source whose records have changed."""
+        if self._feed:
+            self._reading(lambda: self._resumption.require_unchanged(cursor, self._resumption.next_sources, False))
+
+    def as_before(self, cursor: Cursor) -> Cursor:
+        """Returns the cursor for a job whose earlier batches are to be the run's."""
+        if self._feed:
+            return self._reading(lambda: self._resumption.as_before(cursor, self._answers))
+        return self._with_later_stages(replace(cursor, called=furthest([*cursor.called, *self._held])))
+
+    def after_a_change(self, cursor: Cursor, old: Old | None, is_as_before: Callable[[], bool]) -> Cursor:
+        """Returns the cursor for a job that may have other batches than the run has had."""
+        if feed := self._feed:
+            if (old or cursor.called) and self._step:
+                cursor = self._with_doubts(feed, cursor, old, is_as_before)
+            return self._reading(lambda: self._resumption.after_a_change(cursor, self._answers))
+        has_others = old is not None and old.may_have_sources and not cursor.called
+        coming = self._coming_calls(cursor) if self._held or cursor.called or cursor.sources or has_others else []
+        if self._step and (self._held or coming):
+            cursor = calls.after_a_change(cursor, self._step, self._held, coming, is_as_before(), has_others)
+        return self.as_before(cursor)
+
+    def describe(self, cursor: Cursor) -> list[str]:
+        """Says where each source of a feed goes on."""
+        return self._resumption.describe(cursor) if self._feed else []
+
+    @functools.cached_property
+    def _resumption(self) -> Resumption:
+        assert self._feed
+        return Resumption(self._feed, self._step, self._fingerprints)
+
+    def _reading(self, read: Callable[[], T]) -> T:
+        return hashing.reading_data(self._job, read)
+
+    def _with_doubts(self, feed: Feed, cursor: Cursor, old: Old | None, is_as_before: Callable[[], bool]) -> Cursor:
+        """A commit that has no fingerprints shows a source to be the run's only by its batches, or by its corpus."""
+        if old and is_as_before():
+            return cursor
+        called = (converting.Trace(each.order, each.reached) for each in cursor.called if each.reached)
+        traces = list(converting.traces_in(old.places) if old else called)
+        may_have_others = old is not None and old.may_have_sources and not traces
+        doubts = self._reading(lambda: converting.in_doubt(feed, traces, self._step, may_have_others))
+        if not old:
+            return replace(cursor, sources=cursor.sources | doubts)
+        if old.has_same_corpus():
+            found = self._reading(lambda: converting.traced(feed, traces, self._step))
+            doubts |= {name: standing for name, (standing, source) in found.items() if _shows_in_corpus(source)}
+        return Cursor(sources=doubts)
+
+    @functools.cached_property
+    def _held(self) -> list[Called]:
+        """A source that only evaluation calls may change."""
+        with recording_sources() as evaluated_on:
+            if self._sources and self._job.eval_batch:
+                hashing.load_first_rows(self._job.eval_batch, 0, "eval_batch")
+        sources = [each for each in self._sources if not each.is_for_evaluation and each not in evaluated_on]
+        return self._reading(lambda: calls.uncalled(dict.fromkeys(sources))) if sources else []
+
+    def _coming_calls(self, cursor: Cursor) -> list[Called]:
+        reading, found = Reading(self._job.batch, replace(cursor, replaced=())), []
+        for number in range(self._step, self._step + COMING_BATCHES if self._step else 0):
+            with reading.batch(number) as made:
+                try:
+                    hashing.load_first_rows(self._job.batch, number)
+                except BadInput:
+                    if number == self._step:  # The run may end before any later batch.
+                        raise
+            found += made.block.undeclared
+        return found
+
+    def _with_later_stages(self, cursor: Cursor) -> Cursor:
+        """Refuses now what the first batch of a Schedule's later stage would."""
+        if self._sources and isinstance(unwrapped(self._job.batch), Schedule):
+            for number in (each for each in self._job.shape_changes if each >= self._step):
+                with Reading(self._job.batch, cursor).batch(number):
+                    hashing.load_first_rows(self._job.batch, number)
+        return cursor
+
+
+def _shows_in_corpus(source: Source) -> bool:
+    """Returns whether the hash of a source's corpus shows its order. That of a Grain mixture lacks the weights."""
+    return isinstance(source, Indexed) and not (isinstance(source, Examples) and is_from_grain(source._dataset))
