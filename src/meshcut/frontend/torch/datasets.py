@@ -123,8 +123,8 @@ class _Batches(Examples):
 
     def of_first_pass(self, number: int) -> Any:
         """Returns a batch without the examples of the second pass. Its containers need not be JAX's."""
-        batch, rows = self(number), self.examples_a_pass - number * self.batch_size
-        return map_leaves(lambda _, x: x[:rows] if isinstance(x, Rows) and rows < self.batch_size else x, batch)
+        batch, rows = self(number), self.examples_a_pass - number * self.rows_a_call
+        return map_leaves(lambda _, x: x[:rows] if isinstance(x, Rows) and rows < self.rows_a_call else x, batch)
 
     def _read(self, index: int, position: int, seed: int) -> dict[str, Any]:
         leaves = leaves_of(self._seeded_example(index, position))

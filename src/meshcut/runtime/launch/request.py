@@ -112,7 +112,7 @@ class Training:
     # accidental change would then go unnoticed. Name only what you have changed on purpose (journal/switches.md).
     allow_changes: frozenset[str] = frozenset()
     """The members of CHANGES that may differ from what the run has recorded."""
-    place: Mapping[str, str | int] | Sequence[str] = ()
+    place: Mapping[str, str | int] | tuple[str, ...] = ()
     """Where the sources that have changed go on, by name: "keep", "start" or the number of an example."""
     replayed_data: DataRecord | None = None
     """For a replay, what the next commit records of the data, since the run may have gone on from another place."""
