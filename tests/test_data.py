@@ -57,8 +57,7 @@ def test_a_stream_gives_the_same_batches_in_any_order():
     expected, stream = list(batches), data.Stream(batches)
     for step in (0, 0, 1, 600, 599, 300, 3, 601):
         assert (stream(step) == expected[step]).all()
-    with pytest.raises(BadInput, match="ends after 667 batches"):
-        stream(700)
+    assert len(expected) == 667 and (stream(700) == expected[33]).all()
     with pytest.raises(BadInput, match="not an iterator"):
         data.Stream(iter(expected))(0)
 

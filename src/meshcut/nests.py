@@ -73,3 +73,12 @@ def leaves_in_order(nest: Any) -> list[Any]:
     leaves: list[Any] = []
     map_in_order(leaves.append, nest)
     return leaves
+
+
+def in_order_of(like: Any, nest: Any) -> Any:
+    """Returns a nest whose dicts, which JAX has sorted, have their keys in the order of another's again."""
+    if type(nest) is dict and isinstance(like, Mapping):
+        return {key: in_order_of(like[key], nest[key]) for key in like}
+    if type(nest) in (list, tuple) and type(like) is type(nest) and len(like) == len(nest):
+        return type(nest)(map(in_order_of, like, nest))
+    return nest

@@ -6,10 +6,7 @@ import random
 import numpy as np
 import pytest
 
-from meshcut.data.examples import Examples
-from meshcut.data.feed import Feed
-from meshcut.data.streams import Stream
-from meshcut.data.token_files import TokenFiles
+from meshcut.data import Examples, Feed, Stream, TokenFiles
 from tests.support.feeds import Counted, Forgetful, Run, assert_equal
 
 SPAN = 100_000

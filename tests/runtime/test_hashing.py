@@ -76,3 +76,13 @@ def test_every_row_of_the_first_and_the_last_batch_is_compared_before_a_resume(i
 def test_a_leaf_that_has_another_name_is_not_passed_over():
     table = np.zeros((1, 3), np.int32)
     assert "other leaves" in hashing.compare_ends(job_of(table, "y"), [], record_of(job_of(table), 1))
+
+
+def test_features_are_not_disabled_for_a_history_that_may_have_used_them():
+    def hashes(value, *features):
+        return BatchHashes({(("batch", "x"), 0): value, (("first_batch", "x"), 0): 0}, features=features)
+
+    (first := BatchHistory()).admit(1, {"new": hashes(1, "AVX2")}, str)
+    (resumed := BatchHistory()).begin_at(first.to_commit(1))
+    assert not resumed.admit(2, {"new": hashes(2, "AVX2"), "old": hashes(2)}, str)
+    assert resumed.admit(3, {"new": hashes(3, "AVX2"), "old": hashes(4)}, str) and not resumed.disabled_features

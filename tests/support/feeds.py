@@ -1,15 +1,20 @@
 """Stands in for a run's machines and its leader, so that a feed's histories can be tried without processes."""
 
+import contextlib
 import itertools
 
 import jax
 import msgspec
 import numpy as np
 
+import meshcut
 from meshcut.data.cursor import Cursor, Cursors, find_misread
 from meshcut.data.reading import Reading, feed_of
-from meshcut.data.resuming import Resumption
+from meshcut.data.resuming import fingerprints_of
 from meshcut.data.schedules import as_feed
+from meshcut.data.sources import recording_sources
+from meshcut.errors import BadInput
+from meshcut.job.going_on import GoingOn
 
 
 class Counted:
@@ -57,12 +62,15 @@ class Run:
 
     def train(self, build, steps, machines=1, may_change=False, place=None, faults=()):
         """Runs a command. After each step in `faults`, it goes back to the last commit, with one new loader."""
+        with recording_sources() as sources:
+            job = meshcut.Job({}, int, build(), int)
         step, cursor = self.cursors.step, self.cursors.now
-        resumption = Resumption(feed_of(batch := as_feed(build())) or batch, step)
-        if may_change or resumption.pending(cursor, place or {}):
-            self.cursors = Cursors.beginning(step, resumption.after_a_change(cursor, place or {}))
+        going_on = GoingOn(job, sources, step, place or {}, lambda name: fingerprints_of(feed_of(job.batch), name))
+        if may_change or going_on.is_told_to_move(cursor):
+            self.cursors = Cursors.beginning(step, going_on.after_a_change(cursor, None, lambda: self._has_last(build)))
+            self.notes = going_on.describe(self.cursors.now)
         else:
-            self.cursors = msgspec.structs.replace(self.cursors, now=resumption.as_before(cursor, place or {}))
+            self.cursors = msgspec.structs.replace(self.cursors, now=going_on.as_before(cursor))
         loaders = [_Loader(build, self.cursors.now) for _ in range(machines)]
         cursors, made, faults = self.cursors, {}, set(faults)
         while cursors.step < steps:
@@ -83,6 +91,13 @@ class Run:
                 self.cursors = msgspec.json.decode(msgspec.json.encode(cursors.to_store()), type=Cursors)
         self.batches += [made[number] for number in sorted(made)]
         return self
+
+    def _has_last(self, build):
+        with contextlib.suppress(AssertionError, BadInput):
+            rows, _ = _Loader(build, self.cursors.before_last).make(self.cursors.step - 1, 0, 1)
+            assert_equal(rows, self.batches[-1])
+            return True
+        return False
 
     def rows(self, leaf=None):
         return list(itertools.chain.from_iterable((each[leaf] if leaf else each).tolist() for each in self.batches))

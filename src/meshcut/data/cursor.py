@@ -123,6 +123,11 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
     """What had been called before the data last changed."""
     offsets: tuple[Offset, ...] = ()
 
+    @property
+    def last_read(self) -> int:
+        """The batch before which a feed was last read. The cursor can make any batch from there on."""
+        return max([self.since, *(place.step for each in self.sources.values() for place in each.places.values())])
+
     def after(self, reports: Iterable[Reached]) -> "Cursor":
         """Returns the cursor after a batch."""
         reports = list(reports)

@@ -22,7 +22,7 @@ from meshcut.data.records import detached, hash_record
 from meshcut.data.sources import Indexed, Source, Streamed, positive
 from meshcut.data.stacking import Records, in_parts
 from meshcut.errors import BadInput
-from meshcut.nests import map_nests
+from meshcut.nests import in_order_of, map_nests
 from meshcut.rows import Rows
 
 T = TypeVar("T")
@@ -64,6 +64,8 @@ class Feed:
         named = _named(sources)
         self.given: list[Source] = list(named.values())
         """Its sources as the user has given them."""
+        for source in self.given:
+            source.is_in_a_feed = True
         collators = [source.collator for source in named.values()]
         if not collate and any(collators) and (length is not None or any(x != collators[0] for x in collators)):
             raise BadInput(
@@ -167,7 +169,7 @@ class Feed:
         if not self._transform:
             return batch
         loaded = map_nests(lambda leaf: np.asarray(leaf) if isinstance(leaf, Rows) else leaf, batch)
-        result = self._transform(loaded, np.random.Generator(np.random.PCG64(seed)))
+        result = self._transform(in_order_of(batch, loaded), np.random.Generator(np.random.PCG64(seed)))
         if not jax.tree.leaves(result):
             raise BadInput(f"The Feed's `transform` has returned {result!r}. Have it return the batch.")
         return result

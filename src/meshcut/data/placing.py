@@ -106,7 +106,7 @@ def own_block() -> Making | None:
 def calling_block() -> Making | None:
     """Returns the run's batch that this thread works for. A thread that a job has started works for the only one."""
     is_jobs = _own.get(False) is False and threading.current_thread() is not threading.main_thread()
-    blocks = list(_open) if is_jobs else [own_block()]
+    blocks = list(dict.fromkeys(_open.copy())) if is_jobs else [own_block()]
     return blocks[0] if len(blocks) == 1 and blocks[0] and blocks[0].number is not None else None
 
 

@@ -29,6 +29,11 @@ class Through:
     inner: Callable[[int], Any]
     wrapper: Callable[[int], Any]
 
+    @property
+    def shape_changes(self) -> Any:
+        """Those of the function that it wraps."""
+        return getattr(self.inner, "shape_changes", ())
+
     def __call__(self, step: int) -> Any:
         return self.wrapper(step)
 
@@ -63,8 +68,7 @@ class Reading:
 
     def can_make(self, number: int) -> bool:
         """Returns whether a batch does not lie before the cursor."""
-        steps = (place.step for standing in self.cursor.sources.values() for place in standing.places.values())
-        return max(steps, default=0) <= number and (self.cursor.since <= number or not self._feed)
+        return number >= self.cursor.last_read
 
     @contextlib.contextmanager
     def batch(self, number: int) -> Iterator["Made"]:

@@ -13,7 +13,7 @@ import numpy as np
 import xxhash
 
 from meshcut.ir.keys import to_stored
-from meshcut.nests import leaves_in, map_nests
+from meshcut.nests import in_order_of, leaves_in, map_nests
 from meshcut.rows import Rows
 
 _NUMBERS = (int, float, np.number, np.bool_)
@@ -137,7 +137,7 @@ def joined(first: Any, skipped: int, second: Any) -> Any:
         rows[:-skipped], rows[-skipped:] = one[skipped:], other[:skipped]
         return rows
 
-    return map_nests(join, first, second, is_leaf=lambda leaf: has_rows(leaf, count))
+    return in_order_of(first, map_nests(join, first, second, is_leaf=lambda leaf: has_rows(leaf, count)))
 
 
 def _writable(leaf: Any) -> Any:

@@ -14,7 +14,7 @@ from meshcut.data.feed import UNNAMED, Feed
 from meshcut.data.lanes import StreamChanged
 from meshcut.data.reader import Reader, advanced, carried_over, unproven
 from meshcut.data.sources import Source, Streamed
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, DataFault
 
 IN_DOUBT = 0
 """The fingerprint of a source of which the commit does not show whether it has changed."""
@@ -60,10 +60,14 @@ class Resumption:
         sources = {name: x if name in answers else replace(x, answer="") for name, x in cursor.sources.items()}
         return self._checked(replace(cursor, sources=sources))
 
-    def after_a_change(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
-        """Returns the cursor for a job that may have other weights, sizes and sources, from the commit on."""
-        sources = {name: from_step(standing, self._step) for name, standing in self._renamed(cursor).items()}
-        cursor = replace(cursor, since=self._step, sources=sources, called=(), replaced=(), offsets=())
+    def after_a_change(self, cursor: Cursor, answers: Mapping[str, str], skips: bool = False) -> Cursor:
+        """Returns the cursor for a job that may have other weights, sizes and sources, from the commit on.
+
+        If a caller has given the last batches, a job that `skips` passes over its own, as a resume does.
+        """
+        since = cursor.last_read if skips else self._step
+        sources = {name: from_step(standing, since) for name, standing in self._renamed(cursor).items()}
+        cursor = replace(cursor, since=since, sources=sources, called=(), replaced=(), offsets=())
         pending = self.pending(cursor, answers)
         self.require_unchanged(cursor, [name for name in self.next_sources if name not in answers], reads_lanes=True)
         sources = {name: x if name in answers else replace(x, answer="") for name, x in sources.items()}
@@ -111,7 +115,20 @@ class Resumption:
             x for x in names if self._has_changed(x, cursor) or (reads_lanes and self._has_other_lanes(x, cursor))
         ]
         if changed:
-            raise BadInput("\n".join(_explain_change(name, cursor.sources[name]) for name in changed[:MOST_NOTES]))
+            raise BadInput("\n".join(self._explain(name, cursor.sources[name]) for name in changed[:MOST_NOTES]))
+
+    def _explain(self, name: str, standing: Standing) -> str:
+        subject = "The data" if name == UNNAMED else f'The source "{name}"'
+        what = (
+            "may not be what the run has read" if standing.fingerprint == IN_DOUBT else "has other records than it had"
+        )
+        choices = f"{name}=start to begin at its start, or {name}=N to go on with example N."
+        try:
+            kept = self._answered(name, standing, "keep")
+            choices = f"{name}=keep to go on with example {examples_before(kept):,}, {choices}"
+        except DataFault as reason:
+            choices += f" Its place cannot be kept: {reason}"
+        return f"{subject} {what}. Put it back as it was, or say where it goes on: --place {choices}"
 
     def _renamed(self, cursor: Cursor) -> dict[str, Standing]:
         """Gives a source the place that its records had under another name, unless the job still uses that name."""
@@ -134,7 +151,7 @@ class Resumption:
         if answer != "keep":
             places = dict(_places_at(0 if answer == "start" else int(answer), source, step))
         elif known and known.fingerprint == IN_DOUBT and not known.places:
-            raise BadInput(f'The commit has no place for "{name}" to keep. Give --place {name}=start or {name}=N.')
+            raise DataFault(f'The commit does not show how far "{name}" has come. Give --place {name}=N.')
         else:
             places = {lane: _kept(name, x, known, source) for lane, x in known.places.items()} if known else {}
         return Standing(None, form, places, answer)
@@ -162,16 +179,6 @@ def examples_before(standing: Standing) -> int:
     places, size = standing.places.values(), standing.form.size
     lanes = max(standing.form.lanes, 1)
     return sum(place.passes * size // lanes + place.taken for place in places)
-
-
-def _explain_change(name: str, standing: Standing) -> str:
-    subject = "The data" if name == UNNAMED else f'The source "{name}"'
-    what = "may not be what the run has read" if standing.fingerprint == IN_DOUBT else "has other records than it had"
-    keep = f"{name}=keep to go on with example {examples_before(standing):,}, " if standing.places else ""
-    return (
-        f"{subject} {what}, so its place is not known. Put it back as it was, or say where it goes on: --place "
-        f"{keep}{name}=start to begin at its start, or {name}=N for example N."
-    )
 
 
 def _set_aside(name: str, standing: Standing) -> str:

@@ -10,6 +10,7 @@ import numpy as np
 
 from meshcut.data.records import is_list_of_numbers
 from meshcut.errors import DataFault
+from meshcut.nests import in_order_of
 from meshcut.rows import Rows as Rows
 
 
@@ -59,7 +60,8 @@ def stacked(records: Records, opens_lists: bool = False) -> Any:
     """
     plain = (lambda record: record) if opens_lists else _with_arrays
     tree: Any
-    paths, tree = jax.tree.flatten_with_path(plain(records.like))
+    like = plain(records.like)
+    paths, tree = jax.tree.flatten_with_path(like)
     leaves: dict[int, list[Any]] = {}
 
     def column(index: int, numbers: range) -> list[Any]:
@@ -72,16 +74,17 @@ def stacked(records: Records, opens_lists: bool = False) -> Any:
         return [leaves[row][index] for row in numbers]
 
     def lazy(index: int, path: Any, leaf: Any) -> Column:
-        like = np.asarray(leaf)
-        if like.dtype.kind in "OSU" and not opens_lists:
+        row = np.asarray(leaf)
+        if row.dtype.kind in "OSU" and not opens_lists:
             raise DataFault(
                 f'The field "{jax.tree_util.keystr(path, simple=True, separator="/")}" of an example is a '
                 f"{type(leaf).__name__}, which cannot be a row of an array. Leave it out, or give the Feed a `collate`."
             )
         rows = functools.partial(column, index)
-        return Column((len(records), *like.shape), like.dtype, rows, records.same_everywhere)
+        return Column((len(records), *row.shape), row.dtype, rows, records.same_everywhere)
 
-    return tree.unflatten([lazy(index, path, leaf) for index, (path, leaf) in enumerate(paths)])
+    batch = tree.unflatten([lazy(index, path, leaf) for index, (path, leaf) in enumerate(paths)])
+    return batch if opens_lists else in_order_of(like, batch)
 
 
 def _with_arrays(record: Any) -> Any:
@@ -120,4 +123,4 @@ def in_parts(part: Callable[[int], Any], count: int, like: Any, same_everywhere:
 
         return Column((size * count, *array.shape[1:]), array.dtype, lambda x: [*map(row_of, x)], same_everywhere)
 
-    return tree.unflatten([lazy(index, leaf) for index, leaf in enumerate(likes)])
+    return in_order_of(like, tree.unflatten([lazy(index, leaf) for index, leaf in enumerate(likes)]))

@@ -9,6 +9,7 @@ from typing import Any, Protocol
 import jax
 from jax.sharding import PartitionSpec
 
+from meshcut.data.for_jax import as_batch_function
 from meshcut.data.placing import for_shapes
 from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
@@ -108,7 +109,8 @@ class Job:
     the batch's rows are loaded, and before the workers get them. An audit of earlier batches does not."""
 
     def __post_init__(self) -> None:
-        object.__setattr__(self, "batch", as_feed(self.batch))
+        object.__setattr__(self, "batch", as_batch_function(as_feed(self.batch)))
+        object.__setattr__(self, "eval_batch", as_batch_function(self.eval_batch, "eval_batch"))
         for name in _REQUIRED:
             if not callable(getattr(self, name)):
                 raise BadInput(f"The job's `{name}` is a {type(getattr(self, name)).__name__}. Make it a function.")

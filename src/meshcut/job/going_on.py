@@ -77,11 +77,14 @@ class GoingOn:
         if feed := self._feed:
             if (old or cursor.called) and self._step:
                 cursor = self._with_doubts(feed, cursor, old, is_as_before)
-            return self._reading(lambda: self._resumption.after_a_change(cursor, self._answers))
-        has_others = old is not None and old.may_have_sources and not cursor.called
-        coming = self._coming_calls(cursor) if self._held or cursor.called or cursor.sources or has_others else []
-        if self._step and (self._held or coming):
-            cursor = calls.after_a_change(cursor, self._step, self._held, coming, is_as_before(), has_others)
+            skips = cursor.last_read < self._step and not self._answers and is_as_before()
+            return self._reading(lambda: self._resumption.after_a_change(cursor, self._answers, skips))
+        may_have_others = not cursor.called and bool(cursor.sources or (old and old.may_have_sources))
+        if self._step and (self._held or cursor.called or may_have_others):
+            coming = self._coming_calls(cursor)
+            if (old or may_have_others) and is_as_before():  # The commit does not list the sources, and they are these.
+                cursor = replace(cursor, called=furthest([*cursor.called, *self._held, *_as_held(coming)]))
+            cursor = calls.after_a_change(cursor, self._step, self._held, coming, may_have_others)
         return self.as_before(cursor)
 
     def describe(self, cursor: Cursor) -> list[str]:
@@ -122,7 +125,7 @@ class GoingOn:
 
     def _coming_calls(self, cursor: Cursor) -> list[Called]:
         reading, found = Reading(self._job.batch, replace(cursor, replaced=())), []
-        for number in range(self._step, self._step + COMING_BATCHES if self._step else 0):
+        for number in range(self._step, self._step + COMING_BATCHES):
             with reading.batch(number) as made:
                 try:
                     hashing.load_first_rows(self._job.batch, number)
@@ -139,6 +142,10 @@ class GoingOn:
                 with Reading(self._job.batch, cursor).batch(number):
                     hashing.load_first_rows(self._job.batch, number)
         return cursor
+
+
+def _as_held(called: list[Called]) -> list[Called]:
+    return [replace(each, reached=0) for each in called]
 
 
 def _shows_in_corpus(source: Source) -> bool:

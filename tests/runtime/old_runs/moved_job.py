@@ -55,4 +55,6 @@ def _shuffled_in_pytorch(mesh, size):
         return model, torch.optim.SGD(model.parameters(), lr=0.1)
 
     rows = torch.utils.data.TensorDataset(torch.arange(100))
-    return meshcut.torch.job(mesh, make, lambda model, optimizer, x: {"rows": x[0]}, rows, batch_size=size, shuffle=True)
+    return meshcut.torch.job(
+        mesh, make, lambda model, optimizer, x: {"rows": x[0]}, rows, batch_size=size, shuffle=True
+    )

@@ -26,6 +26,7 @@ from meshcut.data.cursor import Cursor, Cursors
 from meshcut.data.old_places import OldPlaces
 from meshcut.data.reading import feed_of
 from meshcut.data.resuming import fingerprints_of
+from meshcut.data.seeding import mixed
 from meshcut.data.sources import Source, Streamed, recording_sources
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import Job, hashing
@@ -154,7 +155,8 @@ class DataCheck:
             return self._record.cursors
         if self._step and parent and parent.cursor:  # A fork's first commit has no data of its own.
             return Cursors.beginning(self._step, parent.cursor)
-        return Cursors.beginning(self._step, Cursor(self._training.seed))
+        seed, own_seeds = self._training.seed, self._job.seeds() if self._job.seeds else ()
+        return Cursors.beginning(self._step, Cursor(mixed(seed, *own_seeds) if own_seeds else seed))
 
     def _as_the_run_went_on(self) -> Cursor:
         """Returns the cursor for a look into a run, which repeats what that did. Its job's data may differ."""

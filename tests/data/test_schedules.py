@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut import places
 from meshcut.data import Examples, Schedule, Stream, TokenFiles
 from meshcut.errors import BadInput
+from tests.support.feeds import Run
 
 
 @pytest.fixture
@@ -51,30 +51,51 @@ def test_a_corpus_goes_on_where_it_stopped_before_another_had_its_turn():
     assert [each for each in taken(Schedule({0: one, 2: other, 5: one}), 7) if each < 100] == list(range(8))
 
 
-@pytest.mark.parametrize("form", ["source", "function", "schedule"])
-def test_a_later_corpus_begins_at_its_first_example(form):
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_later_corpus_begins_at_its_first_example(is_nested):
     one, small, large = (
         Examples([{"inputs": at + n} for n in range(50)], size) for at, size in ((0, 2), (100, 2), (100, 3))
     )
-    later = {
-        "source": {3: small, 5: large},
-        "function": {3: lambda n: small(n), 5: lambda n: large(n)},
-        "schedule": {3: Schedule({0: small, 5: large})},
-    }[form]
+    later = {3: Schedule({0: small, 5: large})} if is_nested else {3: small, 5: large}
     assert taken(Schedule({0: one, **later}), 7) == [*range(6), *range(100, 110)]
 
 
-def test_a_stage_that_shifts_its_calls_skips_those_batches():
-    source = Examples([{"inputs": n} for n in range(50)], 1)
-    assert taken(Schedule({0: source, 2: lambda n: source(n + 10), 4: source}), 6) == [0, 1, 12, 13, 14, 15]
+class Scaled:
+    def __init__(self, factor):
+        self.factor = factor
+
+    def __len__(self):
+        return 50
+
+    def __getitem__(self, index):
+        return {"inputs": self.factor * index}
+
+
+@pytest.mark.parametrize("wrap", [Scaled, lambda factor: [Scaled(factor)[at] for at in range(50)]])
+def test_datasets_that_may_share_examples_need_names(wrap):
+    def schedule(first, second):
+        return Schedule({0: Examples(wrap(1), 2, name=first), 2: Examples(wrap(10), 2, name=second)})
+
+    with pytest.raises(BadInput, match="Name them"):
+        schedule(None, None)(0)
+    assert taken(schedule("a", "a"), 3) == [0, 1, 2, 3, 40, 50]
+    assert taken(schedule("a", "b"), 3) == [0, 1, 2, 3, 0, 10]
+
+
+def test_a_name_does_not_carry_a_place_into_another_shuffle():
+    def build():
+        return Schedule({at: Examples(np.arange(size), 2, shuffle=True, name="a") for at, size in ((0, 50), (9, 60))})
+
+    with pytest.raises(BadInput, match="shuffled in another order"):
+        Run().train(build, 1)
 
 
 def test_the_places_that_a_commit_records_change_no_batch(files):
-    schedule = Schedule({first: TokenFiles(files, size, 8) for first, size in {0: 2, 3: 5, 6: 2}.items()})
-    with places.placing(places.Placing(places.HandOver())) as block:
-        tokens = taken(schedule, 9)
-    with places.placing(places.Placing(places.offsets_of(places.Record().after(block.reached)))):
-        assert taken(schedule, 9) == tokens
+    def build():
+        return Schedule({first: TokenFiles(files, size, 8) for first, size in {0: 2, 3: 5, 6: 2}.items()})
+
+    run = Run(seed=7).train(build, 4).train(build, 7, may_change=True).train(build, 9)
+    assert np.ravel(run.rows("inputs")).tolist() == taken(build(), 9)
 
 
 @pytest.mark.parametrize("sources", [{}, {1: int}, {0: 7}, {0: int, -2: int}, {0: int, 1.5: int}, [int]])
