@@ -49,8 +49,10 @@ class Making:
 
     def note(self, order: int, batch_size: int, call: int, declared: Offset | None) -> Offset:
         """Notes a function's call of a source, and returns where the calls begin. It raises if that is in doubt."""
-        key = (order + self.stage) % 2**64, batch_size
-        stored = next((each for each in self.cursor.offsets if (each.order, each.batch_size) == key), None)
+        of_size = [each for each in self.cursor.offsets if each.batch_size == batch_size]
+        staged = (each for each in of_size if each.order == (order + self.stage) % 2**64)
+        of_format_2 = (each for each in of_size if each.order == order and each.calls)  # It had no stage of a function.
+        stored = next(staged, None) or next(of_format_2, None)
         offset = declared or stored or Offset(order, batch_size)
         called = Called(order, batch_size, min(int(offset.examples(call)[-1]) + 1, _FURTHEST))
         self.called.append(called)
