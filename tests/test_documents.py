@@ -27,7 +27,7 @@ BLOCK = re.compile(r'^```(python|sh)(?: title="(.*?)")?\n(.*?)^```', re.DOTALL |
         "docs/evaluation.md",
         "docs/debugging.md",
         "docs/resizing.md",
-        "docs/schedules.md",
+        "docs/data.md",
         "CONTRIBUTING.md",
     ],
 )
