@@ -254,7 +254,7 @@ def _make(job: Job, request: Request, readings: Readings) -> Reply:
     try:
         with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as made:
             arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
-            if request.function == "batch" and request.offsets is not None and job.confirm_step:
+            if request.function == "batch" and request.reading and job.confirm_step:
                 job.confirm_step(request.step)
     except MeshcutError as error:
         return Reply({}, f"{error}\n{NOT_AGAIN}", is_data_fault=isinstance(error, DataFault))
