@@ -168,7 +168,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 ## Keeping to what was given
 
-- [The place in the data](places.md)
+- [A feed with a cursor, in place of probes](feed.md)
+- [The place in the data, as the probes found it](places.md)
 - [One way in for every batch](one-feed.md)
 - [Keeping a PyTorch job's Python honest for the whole run](pytorch-wall.md)
 - [Every place that deletes or overwrites](what-is-deleted.md)

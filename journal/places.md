@@ -1,5 +1,7 @@
 # The place in the data
 
+[A feed with a cursor](feed.md) has replaced this design.
+
 **The problem.** Nine cases showed that a fork, a resume or a schedule could skip or repeat examples and exit with 0. A place was kept for each stage and batch size, on one thread, for at most 64 sources.
 It was handed only to sources that the command had seen, on the guess that they would go on with the same numbers.
 

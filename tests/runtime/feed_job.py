@@ -1,7 +1,9 @@
 """A job on a packed mixture of token files and a stream. Its state is a hash of every batch that it has had."""
 
+import contextlib
 import json
 import os
+import time
 from pathlib import Path
 
 import jax.numpy as jnp
@@ -10,6 +12,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.data import Feed, Stream, TokenFiles
+from meshcut.data.reading import Through
 
 
 class Documents:
@@ -41,6 +44,15 @@ def feed(stages: str, first: str = "100000") -> Feed:
     return Feed({"web": web, "code": code}, weights, sizes, lengths)
 
 
+def _gated(batch, number):
+    """The file "gate" beside the tokens holds back the batch whose number it has, so that a fault comes before it."""
+    gate = Path(os.environ["TOKENS"]).with_name("gate")
+    with contextlib.suppress(FileNotFoundError):
+        while gate.read_text() == str(number):
+            time.sleep(0.02)
+    return batch(number)
+
+
 def build(mesh, stages, first="100000"):
     def step(total, batch):
         weights = jnp.arange(1, batch["inputs"].size + 1, dtype=jnp.uint32).reshape(batch["inputs"].shape)
@@ -52,5 +64,13 @@ def build(mesh, stages, first="100000"):
     valid = meshcut.Evaluation(
         lambda total, x: {"total": meshcut.Max(total % 1000 + x.sum())}, [np.zeros(4, np.uint32)]
     )
-    rules = {"": P("data")}
-    return meshcut.Job(mesh, lambda key: jnp.uint32(0), feed(stages, first), step, {}, rules, evaluations={"v": valid})
+    given, rules = feed(stages, first), {"": P("data")}
+    return meshcut.Job(
+        mesh,
+        lambda key: jnp.uint32(0),
+        Through(given, lambda n: _gated(given, n)),
+        step,
+        {},
+        rules,
+        evaluations={"v": valid},
+    )

@@ -2,12 +2,11 @@
 
 import contextlib
 import json
-import os
 import random
-import signal
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 import meshcut
@@ -50,8 +49,14 @@ def undisturbed(stages: str, steps: int, seed: int = 0) -> dict[int, list]:
 
 def kill_during(run: Command, step: int, victim: str) -> None:
     eventually(lambda: any(event["step"] >= step for event in run.events("step")) or run.process.poll() is not None)
-    with contextlib.suppress(ProcessLookupError):  # The run may have finished.
-        os.kill(run.pid(victim), signal.SIGKILL)
+
+    def has_killed() -> bool:
+        assert run.process.poll() is None, run.errors
+        with contextlib.suppress(psutil.NoSuchProcess):  # A change of shapes replaces the workers.
+            return any(not each.kill() for each in run.family() if each.pid == run.pid(victim))
+        return False
+
+    eventually(has_killed)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -71,8 +76,10 @@ def test_a_history_of_commands_and_faults_equals_one_undisturbed_run(seed, tmp_p
             stages = stages | {step: written[0]}
             flags += ["--allow-change=mesh,program,data"] if change == "by hand" else ["--fork-from", run_dir]
             run_dir = tmp_path / f"fork{number}" if change == "fork" else run_dir
+        (gate := tmp_path / "gate").write_text(str(step + 60))
         run = start(run_dir, step + 120, *flags, stages=json.dumps(written), workers=draws.choice([1, 2]))
         kill_during(run, step + draws.randint(1, 50), draws.choice(["worker_started", "coordinator_started"]))
+        gate.unlink()
         seen, step = seen | inputs_of(run), step + 120
     expected = undisturbed(json.dumps(stages), step, seed)
     assert len(seen) > 0.9 * step and step in seen and seen.items() <= expected.items()

@@ -390,8 +390,16 @@ class Parent(NamedTuple):
     save: Save
     places: OldPlaces
     """What an earlier format had in place of the `cursor`."""
-    cursor: Cursor | None = None
-    """Where the fork began in its data."""
+    encoded_cursor: bytes = b""
+
+    @property
+    def cursor(self) -> Cursor | None:
+        """Where the fork began in its data."""
+        return msgspec.msgpack.decode(self.encoded_cursor, type=Cursor) if self.encoded_cursor else None
+
+    def with_cursor(self, cursor: Cursor) -> "Parent":
+        """Returns the record of a fork that begins at a cursor."""
+        return self._replace(places=(), encoded_cursor=msgspec.msgpack.encode(cursor.to_store()))
 
 
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import jax
+import msgspec
 import numpy as np
 import xxhash
 
@@ -65,8 +66,10 @@ def _add(hasher: xxhash.xxh3_64, value: Any) -> None:
     if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
         hasher.update(repr(value.shape).encode())
         hasher.update(value.tobytes())
-    elif isinstance(value, int | float) or (is_list_of_numbers(value) and type(value[0]) in (int, float)):
+    elif isinstance(value, int | float):
         hasher.update(f"{value!r},".encode())
+    elif is_list_of_numbers(value):
+        hasher.update(_encoded(value))
     elif isinstance(value, str | bytes):
         data = value if isinstance(value, bytes) else value.encode(errors="backslashreplace")
         hasher.update(b"" if isinstance(value, str) and _is_path(value) else b"%d:%b" % (len(data), data))
@@ -80,6 +83,13 @@ def _add(hasher: xxhash.xxh3_64, value: Any) -> None:
         _add(hasher, _as_numpy(value))
     elif dataclasses.is_dataclass(value):
         _add(hasher, [getattr(value, field.name, None) for field in dataclasses.fields(value)])
+
+
+def _encoded(numbers: list[Any]) -> bytes:
+    try:
+        return msgspec.msgpack.encode(numbers, enc_hook=hash_record)
+    except OverflowError:  # An integer has over 64 bits.
+        return repr(numbers).encode()
 
 
 def _is_path(text: str) -> bool:

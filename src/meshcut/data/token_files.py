@@ -6,7 +6,7 @@ import functools
 import itertools
 import math
 import random
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, Self
 
 import numpy as np
@@ -17,9 +17,21 @@ from meshcut.data import packing
 from meshcut.data.cursor import Form
 from meshcut.data.records import hash_record
 from meshcut.data.sources import Indexed, Source, positive
+from meshcut.data.stacking import Records, Rows
 from meshcut.errors import BadInput
 from meshcut.plain_numbers import as_annotated
 from meshcut.tokens.listing import Patterns, find_token_files
+
+
+class _Tokens(Rows):
+    """One leaf of a batch, which loads many rows at once."""
+
+    def __init__(self, shape: Sequence[int], name: str, read: Callable[[range], dict[str, np.ndarray]]) -> None:
+        super().__init__(shape, np.int32, lambda row: read(range(row, row + 1))[name][0], same_everywhere=True)
+        self._name, self._read = name, read
+
+    def _load(self, numbers: range) -> np.ndarray:
+        return self._read(numbers)[self._name].copy()  # The job may write to it.
 
 
 class TokenFiles(Indexed):
@@ -156,16 +168,26 @@ class TokenFiles(Indexed):
 
     @functools.cached_property
     def like(self) -> Any:
-        return self._rows_of(np.zeros((1, self.form.length + 1), np.int32))[0]
+        return {name: leaf[0] for name, leaf in self._leaves_of(np.zeros((1, self.form.length + 1), np.int32)).items()}
 
     def records(self, positions: Sequence[int], seed: int) -> Sequence[Any]:
-        return self._rows_of(self._sequences(positions, 0 if self.batch_size else seed).astype(np.int32))
+        leaves = self._read_leaves(positions, seed)
+        return [{name: leaf[row] for name, leaf in leaves.items()} for row in range(len(positions))]
 
-    def _rows_of(self, tokens: np.ndarray) -> list[dict[str, np.ndarray]]:
-        leaves = {"inputs": tokens[:, :-1], "targets": tokens[:, 1:]}
+    def assemble(self, records: Records) -> Any:
+        """If all rows are its own, they are not taken apart."""
+        if (positions := records.positions) is None:
+            return super().assemble(records)
+        read = functools.cache(lambda rows: self._read_leaves([positions[row] for row in rows], records.run_seed))
+        return {name: _Tokens((len(records), self._length), name, read) for name in self.like}
+
+    def _read_leaves(self, positions: Sequence[int], seed: int) -> dict[str, np.ndarray]:
+        return self._leaves_of(self._sequences(positions, 0 if self.batch_size else seed))
+
+    def _leaves_of(self, tokens: np.ndarray) -> dict[str, np.ndarray]:
         if self._marks_documents:
-            leaves = packing.rows_of(tokens, np.roll(tokens == self._separator, 1, axis=1))
-        return [{name: leaf[row] for name, leaf in leaves.items()} for row in range(len(tokens))]
+            return packing.rows_of(tokens, np.roll(tokens == self._separator, 1, axis=1))
+        return {"inputs": tokens[:, :-1].astype(np.int32), "targets": tokens[:, 1:].astype(np.int32)}
 
     def _require_unchanged(self, file: int) -> None:
         path = self._paths[file]

@@ -107,6 +107,6 @@ def _borrow(
             "Give the total, counted from the parent's step 0."
         )
     parent = Parent(run_dir, saved.run, commit.save, ())
-    if run.parent and not commit.data:
-        parent = parent._replace(places=run.parent.places, cursor=run.parent.cursor)  # It is at a fork's first commit.
+    if run.parent and not commit.data:  # It is itself a fork, at its first commit.
+        parent = parent._replace(places=run.parent.places, encoded_cursor=run.parent.encoded_cursor)
     return Beginning(saved, training.like or run, parent, ParentCommit(run_dir, saved, origin.is_fork))
