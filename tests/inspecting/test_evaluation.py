@@ -6,8 +6,8 @@ import pytest
 
 import meshcut
 from meshcut.combining import Totals
-from meshcut.corpus import recording_sources
 from meshcut.data import Examples, TokenFiles
+from meshcut.data.sources import recording_sources
 from meshcut.frontend.trace import trace_job
 from meshcut.job import named_leaves
 

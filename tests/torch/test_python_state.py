@@ -16,8 +16,8 @@ from safetensors.numpy import load_file
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
-from meshcut.corpus import recording_sources  # noqa: E402
 from meshcut.data import Examples  # noqa: E402
+from meshcut.data.sources import recording_sources  # noqa: E402
 from meshcut.job.hashes import CORPUS, add, find_change, totals_of  # noqa: E402
 from meshcut.job.hashing import identify  # noqa: E402
 from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402
