@@ -411,17 +411,18 @@ def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_at_a_pipe(monk
 
 
 @pytest.mark.parametrize("is_scheduled", [False, True])
-def test_an_error_in_a_probe_is_final_too(tmp_path, is_scheduled):
+def test_an_error_in_a_check_before_the_run_is_final_too(tmp_path, is_scheduled):
     def stage(size, fails):
         def batch(n):
-            if n // 10 not in shards:
-                shards[n // 10] = [1]
-                if n // 10 == 1 and fails:
+            if n // 6 not in shards:
+                shards[n // 6] = [1]
+                if n // 6 == 1 and fails:
                     raise OSError("once")
-                shards[n // 10].append(1)
-            return 0 * source(n)[:] + sum(shards[n // 10])
+                shards[n // 6].append(1)
+            return 0 * source(n)[:] + sum(shards[n // 6])
 
         source, shards = Examples(np.arange(1000, dtype=np.int32), size), {}
+        source = source.starting(call=5, example=20) if fails else source
         return batch
 
     meshcut.train(job_of(first := stage(4, False)), steps=5, run_dir=tmp_path)

@@ -1,6 +1,7 @@
 """Stands in for a run's machines and its leader, so that a feed's histories can be tried without processes."""
 
 import contextlib
+import functools
 import itertools
 
 import jax
@@ -65,7 +66,8 @@ class Run:
         with recording_sources() as sources:
             job = meshcut.Job({}, int, build(), int)
         step, cursor = self.cursors.step, self.cursors.now
-        going_on = GoingOn(job, sources, step, place or {}, lambda name: fingerprints_of(feed_of(job.batch), name))
+        fingerprints = functools.partial(fingerprints_of, feed_of(job.batch))
+        going_on = GoingOn(job, sources, range(step, steps), place or {}, fingerprints)
         if may_change or going_on.is_told_to_move(cursor):
             self.cursors = Cursors.beginning(step, going_on.after_a_change(cursor, None, lambda: self._has_last(build)))
             self.notes = going_on.describe(self.cursors.now)

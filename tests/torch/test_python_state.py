@@ -18,8 +18,8 @@ import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
 from meshcut.data import Examples  # noqa: E402
 from meshcut.data.sources import recording_sources  # noqa: E402
-from meshcut.job.hashes import CORPUS, add, find_change, totals_of  # noqa: E402
-from meshcut.job.hashing import identify  # noqa: E402
+from meshcut.job.hashes import Chain, DataRecord, add, find_change, totals_of  # noqa: E402
+from meshcut.job.hashing import has_old_corpus, identify  # noqa: E402
 from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
@@ -212,8 +212,9 @@ def test_a_resume_may_add_an_evaluation_of_a_dataset():
         job = built(batch=batch(0), batch_size=8, evaluations={"valid": valid})
     now = totals_of(identify(job, sources))
     assert not find_change(totals_of(identify(built(batch=batch(0), batch_size=8), [])), now, 1)
-    assert not find_change({CORPUS: add(each.hash_corpus() for each in sources)}, now, 1)  # As older commits have it.
-    assert find_change({CORPUS: 1}, now, 1)
+    of_older_commits = add(each.hash_corpus() for each in sources)
+    assert has_old_corpus(job, sources, DataRecord(Chain(1, 1), {}, of_older_commits))
+    assert not has_old_corpus(job, sources, DataRecord(Chain(1, 1), {}, 1))
 
 
 @pytest.mark.parametrize("kind", [dict, dataclasses.make_dataclass("Example", ["ids", "attention"])])

@@ -39,17 +39,18 @@ class Old:
 
 
 class GoingOn:
-    """The cursors with which a job can go on after a step. `sources` are those that it is known to have."""
+    """The cursors with which a job can go on to the batches `steps`. `sources` are those that it is known to have."""
 
     def __init__(
         self,
         job: Job,
         sources: Sequence[Source],
-        step: int,
+        steps: range,
         answers: Mapping[str, str],
         fingerprints: Callable[[str], set[int]],
     ) -> None:
-        self._job, self._sources, self._step, self._answers = job, sources, step, answers
+        self._job, self._sources, self._answers = job, sources, answers
+        self._steps, self._step = steps, steps.start
         self._feed, self._fingerprints = feed_of(job.batch), fingerprints
         if answers and not self._feed:
             raise BadInput(
@@ -125,13 +126,9 @@ class GoingOn:
 
     def _coming_calls(self, cursor: Cursor) -> list[Called]:
         reading, found = Reading(self._job.batch, replace(cursor, replaced=())), []
-        for number in range(self._step, self._step + COMING_BATCHES):
+        for number in self._steps[:COMING_BATCHES]:
             with reading.batch(number) as made:
-                try:
-                    hashing.load_first_rows(self._job.batch, number)
-                except BadInput:
-                    if number == self._step:  # The run may end before any later batch.
-                        raise
+                hashing.load_first_rows(self._job.batch, number)
             found += made.block.undeclared
         return found
 

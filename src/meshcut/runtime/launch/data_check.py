@@ -75,7 +75,9 @@ class DataCheck:
         self._start, self._step = beginning.checkpoint, beginning.step
         self._record = record = self._start.commit.data if self._start else None
         self._answers = parse_answers(training.place)
-        self._going_on = GoingOn(job, self._sources, self._step, self._answers, self._fingerprints)
+        self._going_on = GoingOn(
+            job, self._sources, range(self._step, training.steps), self._answers, self._fingerprints
+        )
         self._own_fingerprints: dict[str, set[int]] = {}
         self.cursors = Cursors()
         self.disabled_features = record.disabled_features if record else ()
