@@ -13,6 +13,9 @@ NOT_ON_NEWEST := accelerators checker checkpoint deploy known_issues rpc runtime
 # The accelerators' compilers take about 2 GB and load into every JAX process, so they have an environment of their own.
 ACCELERATORS := $(VENV)/accelerators
 ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
+# The lowest releases of the libraries that pyproject.toml allows.
+LOWEST := $(VENV)/lowest
+LOWEST_INSTALLED := $(LOWEST)/.installed
 DEMO_RUN := runs/demo
 
 # How much runs at once follows from the machine's cores and memory. No recipe may call $(shell): make 4.3 overlooks a
@@ -30,7 +33,7 @@ unexport PYTHONDONTWRITEBYTECODE
 MAKEFLAGS += --no-print-directory
 
 .PHONY: demo quick test test-releases durations clean lint ruff-check ruff-format mypy lint-imports system-packages
-.PHONY: test-oldest test-newest test-all-on-newest test-between test-accelerators run-between
+.PHONY: test-oldest test-newest test-all-on-newest test-between test-accelerators test-lowest run-between
 .PHONY: test-torch-on-newest run-torch-on-newest
 
 demo: $(INSTALLED_FOR_DEMO)
@@ -94,6 +97,10 @@ test-accelerators: accelerators-processes accelerators-idle
 accelerators-processes accelerators-idle: $(ACCELERATORS_INSTALLED) system-packages
 accelerators-%: PYTEST = $(ACCELERATORS)/bin/pytest tests/accelerators --maxprocesses $(SMALL_SUITE_JOBS)
 
+test-lowest: lowest-processes lowest-idle
+lowest-processes lowest-idle: $(LOWEST_INSTALLED) system-packages
+lowest-%: PYTEST = $(LOWEST)/bin/pytest $$(grep -v '^\#' tests/lowest.txt) --maxprocesses $(SMALL_SUITE_JOBS)
+
 # $(call with-newest-python,TARGETS)
 # Without a Python that the newest JAX runs on, this says what it leaves out, and fails only in CI.
 define with-newest-python
@@ -146,7 +153,7 @@ endef
 system-packages:
 	@$(PHASES) run $@ $(PYTHON) -m tests.support.machine install
 
-$(BIN)/pip $(ACCELERATORS)/bin/pip:
+$(BIN)/pip $(ACCELERATORS)/bin/pip $(LOWEST)/bin/pip:
 	$(PYTHON) -m venv $(@:/bin/pip=)
 
 $(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
@@ -158,12 +165,21 @@ $(INSTALLED): $(INSTALLED_FOR_DEMO)
 	@$(BIN)/pip show -q meshcut
 	$(call install,install-dev,$(VENV),-c constraints.txt "meshcut[$(EXTRAS)]")
 
-# This environment has the same Python, so it starts with a copy of the built Meshcut.
+# $(call copy-meshcut,ENVIRONMENT)
+# An environment with the same Python starts with a copy of the built Meshcut.
+define copy-meshcut
+@rm -rf $(1)/lib/python*/site-packages/*meshcut*
+@cp -R $(VENV)/lib/python*/site-packages/*meshcut* $(1)/lib/python*/site-packages
+@cp $(BIN)/meshcut $(1)/bin && sed -i 's|$(BIN)/python|$(1)/bin/python|' $(1)/bin/meshcut
+@$(1)/bin/pip show -q meshcut
+endef
+
+$(LOWEST_INSTALLED): $(INSTALLED_FOR_DEMO) constraints-lowest.txt | $(LOWEST)/bin/pip
+	$(call copy-meshcut,$(LOWEST))
+	$(call install,install-lowest,$(LOWEST),-r constraints-lowest.txt)
+
 $(ACCELERATORS_INSTALLED): $(INSTALLED_FOR_DEMO) | $(ACCELERATORS)/bin/pip
-	@rm -rf $(ACCELERATORS)/lib/python*/site-packages/*meshcut*
-	@cp -R $(VENV)/lib/python*/site-packages/*meshcut* $(ACCELERATORS)/lib/python*/site-packages
-	@cp $(BIN)/meshcut $(ACCELERATORS)/bin && sed -i 's|$(BIN)/python|$(ACCELERATORS)/bin/python|' $(ACCELERATORS)/bin/meshcut
-	@$(ACCELERATORS)/bin/pip show -q meshcut
+	$(call copy-meshcut,$(ACCELERATORS))
 	$(call install,install-accelerators,$(ACCELERATORS),-c constraints.txt "meshcut[$(ACCELERATORS_EXTRAS)]")
 
 $(NEWEST_INSTALLED): $(BUILD_INPUTS) constraints-newest.txt

@@ -89,6 +89,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Workers on GPUs, and the doctor](gpu-workers.md)
 - [The first run on a GPU](first-gpu.md)
 - [The model's flops, and an honest utilisation](model-flops.md)
+- [Every release that is allowed, wherever it is installed](lowest-releases.md)
 
 ## Faults and recovery
 

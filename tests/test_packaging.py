@@ -10,6 +10,7 @@ from pathlib import Path
 
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
+from packaging.version import Version
 
 ROOT = Path(__file__).parent.parent
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
@@ -80,3 +81,11 @@ def test_no_child_python_imports_from_the_current_directory():
                 commands[f"{path}:{node.lineno}"] = found[1]
     assert len(commands) >= 3
     assert {place: flag for place, flag in commands.items() if flag not in ("'-P'", "'-I'")} == {}
+
+
+def test_each_library_has_a_lower_bound_that_the_tests_run_on():
+    pins = (Requirement(line) for line in (ROOT / "constraints-lowest.txt").read_text().splitlines() if "==" in line)
+    lowest = {canonicalize_name(pin.name): Version(next(iter(pin.specifier)).version) for pin in pins}
+    for each in map(Requirement, PROJECT["dependencies"] + extras("cuda", "tpu", "dev", "dev-torch")):
+        bounds = [Version(part.version) for part in each.specifier if part.operator in (">=", "==")]
+        assert each.marker or bounds == [lowest.get(canonicalize_name(each.name))], each

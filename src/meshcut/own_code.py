@@ -4,11 +4,15 @@ Only the user's own is frozen for a run, and only that is followed when objects 
 the libraries that are no frameworks, such as Transformers. Messages and reports name its lines.
 """
 
+import csv
+import os
 import re
 import sys
 import sysconfig
 from collections.abc import Iterable
 from functools import cache
+from importlib import metadata
+from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -24,12 +28,35 @@ FRAMEWORKS = frozenset(
     | {"jaxtyping", "typeguard", "beartype", "wrapt", "decorator", "toolz", "typing_extensions"}
 )
 """Packages whose lines are never blamed: array libraries, neural-network frameworks, and wrappers of functions."""
+MODEL_LIBRARIES = ("transformers", "diffusers", "peft", "accelerate", "timm", "torchvision")
+"""These count as installed even if they run from a checkout."""
 
 
+@cache
 def installed_path(path: str) -> str:
-    """Returns a file's path below the folder that packages are installed in, or "" if it is not installed."""
-    found = _INSTALLED.match(path)
-    return found[1] if found else ""
+    """Returns a file's path below the folder that its package is installed in, or "" if it is not installed.
+
+    Any folder may be such a one, as after `pip install --target`. The installer's record there then lists the file.
+    """
+    if found := _INSTALLED.match(path):
+        return found[1]
+    if not os.path.isabs(path):
+        return ""
+    searched = set(map(os.path.abspath, sys.path))
+    for folder in map(str, Path(path).parents):
+        inside = os.path.relpath(path, folder)
+        package = inside.partition("/")[0]
+        is_library = package in MODEL_LIBRARIES and _is_in_checkout(path, [package])
+        if is_library or (folder in searched and inside in _recorded_files(folder)):
+            return inside
+    return ""
+
+
+@cache
+def _recorded_files(folder: str) -> frozenset[str]:
+    """Returns the files that installers have put in a folder."""
+    records = (each.read_text("RECORD") or "" for each in metadata.distributions(path=[folder]))
+    return frozenset(row[0] for record in records for row in csv.reader(record.splitlines()) if row)
 
 
 def _is_in_checkout(path: str, packages: Iterable[str]) -> bool:

@@ -61,7 +61,9 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
             for logger in loggers:
                 stack.callback(logger.setLevel, logger.level)
                 stack.callback(logger.removeHandler, handler)
+                stack.callback(setattr, logger, "propagate", logger.propagate)
                 logger.setLevel(logging.INFO)
+                logger.propagate = False  # Nobody asked for these records, so a job's own handlers must not get them.
                 logger.addHandler(handler)
         yield
 

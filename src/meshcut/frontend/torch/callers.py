@@ -13,14 +13,15 @@ from itertools import dropwhile
 from types import FrameType
 from typing import Any
 
+import torch
 from torch.compiler import is_compiling
 
 from meshcut.frontend.torch import private
 from meshcut.own_code import installed_path, is_model_file, is_users_file
 
 _PASSED_OVER = ("TO_BOOL", "EXTENDED_ARG", "NOT_TAKEN")
-_LIBRARIES = ("transformers", "transformers_modules", "diffusers", "peft", "accelerate", "timm", "torchvision")
-"""These count as libraries even if they are run from a checkout or from the Hub's cache."""
+_FROM_THE_HUB = "transformers_modules"
+"""The package of models whose code Transformers has downloaded. It counts as a library."""
 _ASKING = ("__instancecheck__", "isscalar")
 """These look at a class for their caller, as `functools.singledispatch` does."""
 _SHOWING = (
@@ -67,8 +68,15 @@ def is_compiling_for_caller() -> bool:
     frame = sys._getframe(1)
     while frame.f_back and frame.f_code.co_name in ("is_compiling", "wrapper") and not _is_model_frame(frame):
         frame = frame.f_back  # These are PyTorch's deprecated names for it.
-    is_known = str(frame.f_globals.get("__name__")).partition(".")[0] in _LIBRARIES
+    is_known = str(frame.f_globals.get("__name__")).partition(".")[0] == _FROM_THE_HUB
+    if frame.f_back and frame.f_back.f_code.co_name == "_can_use_grouped_mm" and _lacks_grouped_backward():
+        return False
     return is_compiling() and (is_known or not is_users_file(frame.f_code.co_filename))
+
+
+def _lacks_grouped_backward() -> bool:
+    """Before about 5.23, the grouped matmul that Transformers uses when compiled has a gradient that looks at data."""
+    return not hasattr(torch.ops.transformers, "grouped_mm_fallback_backward")
 
 
 def _is_model_frame(frame: FrameType) -> bool:
