@@ -43,3 +43,9 @@ These are plain JAX at the 18B decoder's sizes, as means of 20 calls. "Pinned" h
 
 Recovery from a fault, a second run with equal bits, bfloat16 training, cuDNN's attention inside a Meshcut step, NCCL, and any large model.
 Our first command had lacked one of Meshcut's dependencies, and we had not put the other runs into the same script.
+
+## A second attempt
+
+For 0.3.0 we prepared [the scripts](../benchmarks/gpu/README.md) that would measure the attention kernels, grouped matmuls, the 1B step beside tuned JAX and compiled PyTorch, and a kill and a pause.
+**No GPU could be had, so nothing was measured, and no rate has changed.** The attention loop's price of 20 matmul flops is still an assumption, and it decides most of [the predicted utilisation](model-flops.md#the-twenty-large-jobs).
+[The prototypes' errors on CPUs](../benchmarks/results/gpu_attention_exactness_on_cpus.txt) come from Pallas's interpreter.
