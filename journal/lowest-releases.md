@@ -15,10 +15,10 @@ We began with releases that are one or two years old, and ran 738 tests on them.
 | Datasets 4.0, 4.4, 4.8 and 5.0 | 17 to 20 of 34 tests failed, many with **other batches** after a resume or in a later pass. 5.1 and 5.3 pass. One run on 5.2 did not end, and we do not know why. | At least 5.1, which needs PyArrow 24 and Hub 1.31 |
 | TensorStore 0.1.76 | It rejects a setting of Orbax 0.11.39 | At least 0.1.80 |
 | Grain 0.2.12 | It cannot read with no threads | At least 0.2.13 |
-| Transformers 5.4, 5.8 and 5.13 | Mixtures in float32 were refused. While it is compiled, it uses a grouped matmul of its own, whose gradient reads the group sizes. 5.21 is written so too, and 5.23 is not. | Such releases are told that they are not compiled, in that one place, and so use PyTorch's operator |
+| Transformers 5.4, 5.8 and 5.13 | Mixtures in float32 were refused. While it is compiled, it uses a grouped matmul of its own, whose gradient reads the group sizes. 5.21 is written so too, and 5.23 is not. | Such releases are told that they are not compiled, in that one place, and so use PyTorch's operator. On 5.4 a mixture then trains rightly, but keeps its sort, so it is slow on a large mesh |
 
 We first laid the old releases over the main environment, which took 53 s and spared a second PyTorch. But 11 of the packages there then had unmet requirements, so it tested a set that pip would never install.
-An environment of its own took 111 s and 2.3 GB, on four busy cores. The sample takes about 2.5 core-minutes.
+An environment of its own took 111 s and 2.3 GB, on four busy cores. The sample took 88 s and 3.5 core-minutes.
 
 ## Where a library is
 

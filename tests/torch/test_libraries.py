@@ -29,11 +29,14 @@ def build(mesh):
 
 
 @pytest.mark.processes
-def test_transformers_may_run_from_a_checkout(tmp_path):
+@pytest.mark.parametrize("family", ["llama", "mixtral"])
+def test_transformers_may_run_from_a_checkout(tmp_path, family):
     sizes = {"vocab_size": 32, "hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
-    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(num_attention_heads=2, **sizes))
-    model.save_pretrained(project := tmp_path / "project" / "base")
-    (project := project.parent).joinpath("job.py").write_text(JOB)
+    config = transformers.AutoConfig.for_model(family, num_attention_heads=2, num_key_value_heads=2, **sizes)
+    torch.manual_seed(0)
+    model, project = transformers.AutoModelForCausalLM.from_config(config), tmp_path / "project"
+    model.save_pretrained(project / "base")
+    (project / "job.py").write_text(JOB)
     shutil.copytree(transformers.__path__[0], tmp_path / "src" / "transformers")
     for command in ("train job.py --mesh data=1 --steps 1 --run-dir ../run", "export ../run ../out --huggingface"):
         done = subprocess.run(
