@@ -181,10 +181,10 @@ def _read_log(
         commits, has_gone_back = log.as_audited().commits, log.extent.committed > (log.latest_at or 0) + 1
         return _FromLog(log.run, commits, log.started_at, problem, log.audit, log.bars, has_gone_back)
 
-    storage, problem, is_damaged = checkpoint.find_storage(run_dir, etcd), None, False
+    storage, problem, is_damaged = checkpoint.storage_of(run_dir, etcd), None, False
     try:
-        if not (servers and isinstance(storage, LocalDisks)):
-            return summary(storage.open_log(), None)
+        if not (servers and etcd):
+            return summary(checkpoint.open_log(run_dir, etcd), None)
     except (checkpoint.Damaged, checkpoint.LogUnavailable) as error:
         problem, is_damaged = str(error), isinstance(error, checkpoint.Damaged)
     if isinstance(storage, LocalDisks):
@@ -198,5 +198,5 @@ def _read_log(
         problem = problem or "No machine that answers has a whole copy of the run's commit log."
     with contextlib.suppress(checkpoint.Damaged, checkpoint.LogUnavailable):
         if is_damaged:
-            return summary(storage.open_log(skip_damaged=True), problem)
+            return summary(checkpoint.open_log(run_dir, etcd, skip_damaged=True), problem)
     return _FromLog(None, [], None, problem)
