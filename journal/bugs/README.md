@@ -602,6 +602,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A requeue uses `--allow-change` again, and trains other data](requeue_reuses_allow_change_and_trains_other_data.md)
 - [A reserve on local disks had one copy, and a drain did not hand it over](reserve_on_local_disks_has_one_copy.md)
 - [Reserves filled the disk, and no later save succeeded](reserves_fill_the_disk.md)
+- [Commits slowed down as kept commits piled up](commits_slow_down_as_kept_commits_pile_up.md)
 - [With no room for reserves, a restart cannot outlive its base](restart_with_no_room_cannot_outlive_its_base.md)
 - [A restarted coordinator repeats stale orders](restarted_coordinator_repeats_stale_orders.md)
 - [A generator that is put back draws anew](restored_generator_draws_anew.md)

@@ -118,3 +118,27 @@ def test_an_older_commit_is_given_up_on_a_disk_with_no_free_block(tmp_path, monk
     assert len(saving.commit(range(1, 11), older=OLDER_COMMITS)) == RECENT_COMMITS + OLDER_COMMITS
     monkeypatch.setattr(Disk, "create", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
     assert saving.log.retire_older()
+
+
+@pytest.mark.parametrize("kept", [{"keep": None}, {"keep": 300}, {"keep": 2, "keep_every": 2}], ids=str)
+def test_a_commit_costs_no_more_for_the_commits_that_are_kept(tmp_path, monkeypatch, kept):
+    log, shards = run_with_steps(tmp_path, 0, keep=2)
+    work, names, read_into = [], Disk.names, Disk.read_into
+    monkeypatch.setattr(Disk, "sync", lambda *_: None)
+    monkeypatch.setattr(Disk, "sync_directory", lambda *_: None)
+    monkeypatch.setattr(Disk, "names", lambda *given: work.extend(found := names(*given)) or found)
+    monkeypatch.setattr(Disk, "read_into", lambda *given: work.append(given[1]) or read_into(*given))
+
+    def work_of(steps):
+        work.clear()
+        for step in steps:
+            shards.put(Save(log.generation, step), 0, [b"shard"])
+            log.commit(step, [1] * SCHEMA.mesh.size, **kept)
+            shards.note_log_extent(log.extent)
+            shards.collect(log.retained)
+        return len(work)
+
+    _, early, _, late = (work_of(steps) for steps in (range(1, 50), range(50, 150), range(150, 600), range(600, 700)))
+    assert late < 1.5 * early
+    assert shards.saves() == [commit.save for commit in log.commits]
+    assert shards.log_extent() == log.extent

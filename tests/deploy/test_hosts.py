@@ -119,7 +119,7 @@ def test_it_says_which_host_lacks_what_and_changes_nothing(hosts):
     assert f"a: lacks {hosts.disk}/job.py" in (said := refusal("a,b,c")) and "b: has another version" in said
     for name in "ab":
         shutil.copy(JOB, hosts.folder / name)
-    assert "needs three of them" in refusal("a,b")
+    assert "only 2 answer" in refusal("a,b,d", "--min-workers", 2)
     assert {path.name for name in ("disk", *"abc") for path in (hosts.folder / name).iterdir()} == {"job.py"}
 
 

@@ -89,3 +89,20 @@ def test_one_domain_is_refused_until_the_user_has_once_accepted_it(hosts, racks,
         with submit(run_dir, *flags, *more, steps=steps) as run:
             assert run.result()["committed_step"] == steps
     assert len(list(hosts.folder.glob("*/run/shards/step-000000004.*/rank-00000*"))) == 2, "a host may still be lost"
+
+
+def test_two_hosts_outlast_the_one_with_etcd_and_a_run_grows_back_from_one(hosts, tmp_path):
+    def trained(names, *flags, steps):
+        on_hosts = "--ssh", hosts.ssh, "--hosts", names, "--workers-per-machine", 4
+        with submit(hosts.disk / "run", *on_hosts, *flags, steps=steps) as run:
+            return run.result()["committed_step"]
+
+    assert trained("a,b", steps=2) == 2
+    hosts.cut_power("a")
+    shutil.rmtree(hosts.folder / "a" / "run")
+    assert exported(hosts.disk / "run", tmp_path / "out.safetensors") == 2
+    assert trained("b", "--survive", 0, steps=4) == 4
+    hosts.start("a")
+    assert trained("a,b,c", "--survive", 1, steps=6) == 6
+    assert [event["step"] for event in read_events(hosts.folder / "b" / "run") if event["event"] == "resume"] == [2, 4]
+    assert len(list(hosts.folder.glob("*/run/shards/step-000000004.*/rank-00000*"))) >= 2

@@ -31,7 +31,7 @@ from meshcut.deploy.roles import Report, Submission, coordinators_for, flag_valu
 from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.holdings import Holding, holding_of
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
-from meshcut.deploy.ssh.placement import LogSites
+from meshcut.deploy.ssh.placement import ETCD_MEMBERS, LogSites
 from meshcut.deploy.ssh.remote import Begin, Orders, SetMemberAside
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.deploy.ssh.survey import Survey, ask, ask_noted, only_run, refuse, runs_held
@@ -89,17 +89,20 @@ class Launch:
         self._coordinators = {host: str(Address(facts.address, facts.port)) for host, facts in leaders}
         self._listening = list(self._coordinators.values())
         """The same addresses, in the one list that the orders of etcd's members hold."""
-        self._true_domains = _failure_domains(found)
+        has_copies = any(held.has_log_copy for held in found.holdings.values())
+        is_local = found.has_local_disks or (has_copies and len(self._hosts) == 1)
+        self._true_domains = _failure_domains(found) if is_local else {}
         self._domains = _domains_to_declare(found, self._true_domains, has_domains)
         refuse(found.lacks_to_start(wishes.files, (), has_domains))
 
         self._earlier = earlier = HostedRun.read(run_dir)
         self._run_id, self._note = _identify(found, earlier), None
         noted = earlier.members if earlier else ()
-        self._sites = sites = LogSites(run_dir, {} if bucket_url(run_dir) else found.with_domains(self._domains), noted)
+        facts = {} if bucket_url(run_dir) else found.with_domains(self._domains)
+        self._sites = sites = LogSites(run_dir, facts, noted, is_lone=len(self._hosts) < ETCD_MEMBERS)
         has_runs = any(disk.has_runs for disk in sites.disks.values())
         self._is_new = not (self._run_id or has_runs or (earlier and not sites.disks))
-        runs_etcd = bool(found.has_local_disks or noted or sites.disks) and not wishes.labs_etcd
+        runs_etcd = bool(found.has_local_disks or noted or sites.disks or is_local) and not wishes.labs_etcd
         self._loss = ""
         """Why etcd cannot start again, if the log is to be restored into a new one."""
         try:
@@ -167,7 +170,8 @@ class Launch:
 
     def _flags_for(self, note: HostedRun) -> list[str]:
         """Returns the flags that `train` gets besides the user's. One domain can still outlast a host."""
-        keeps_two = len(self._true_domains) == 1 and storage_choices(self._wishes.arguments) == {"survive": 0}
+        keeps_two = len(self._true_domains) == 1 < len(self._hosts)
+        keeps_two &= storage_choices(self._wishes.arguments) == {"survive": 0}
         return [*note.etcd_flags, *["--copies", "2"] * keeps_two]
 
     def _write_roster(self, note: HostedRun) -> None:
@@ -185,7 +189,8 @@ class Launch:
     def _survivors(self, note: HostedRun) -> Iterator[tuple[Survivors, int | None]]:
         """Yields the hosts' copies of the log, and the step that the user has named, if any."""
         step = flag_value(self._wishes.arguments, "--from-step") or ""
-        expected = [host.name for host in (self._earlier.hosts if self._earlier else ())]
+        noted = self._earlier.hosts if self._earlier else ()
+        expected = {host.name for host in noted} - {host.name for host in self._survey.hosts}
         with note.offering(self._survey.facts) as servers:
             storage, secret = LocalDisks(note.run_dir, note.etcd), Secret.read(note.secret_file)
             with contextlib.closing(Survivors(storage, secret, servers, expected, self._run_id)) as survivors:
@@ -250,23 +255,24 @@ class Launch:
 
     def _check_survival(self, log: checkpoint.CommitLog | None, workers: int | None = None) -> None:
         """Refuses hosts whose disks could not keep the run. Guests of this very machine make a run on one machine."""
-        found, policy = self._survey, Policy.of(log.run if log else None)
-        if found.has_local_disks and not is_rehearsal():
+        policy = Policy.of(log.run if log else None).choosing(storage_choices(self._wishes.arguments))
+        if self._true_domains and not is_rehearsal():
             domains = None if self._are_guests_here else tuple(self._true_domains)
-            policy = policy.choosing(storage_choices(self._wishes.arguments))
-            refuse_unless_survivable(policy, Exposure(found.run_dir, True, domains, workers))
+            refuse_unless_survivable(policy, Exposure(self._wishes.run_dir, True, domains, workers))
 
     @property
     def _are_guests_here(self) -> bool:
         found = self._survey
         drives = {facts.drives.get(found.run_dir) for facts in found.facts.values() if not facts.domain}
-        return bool(self._domains) and drives == {drive_of(found.run_dir)}
+        return len(found.facts) > 1 and bool(self._domains) and drives == {drive_of(found.run_dir)}
 
     def _checked(self, run: Submission, log: checkpoint.CommitLog | None = None) -> Submission:
         if len(self._survey.facts) < run.fewest_machines:
             refuse(iter(self._survey.silent.items()))
         check_count(run, len(self._hosts))
         self._check_survival(log, run.workers)
+        if run.copies > run.workers:
+            raise BadInput(f"Only hosts with workers keep copies, and the mesh has {run.workers}. Give fewer --copies.")
         refuse(self._survey.lacks_to_train(run))
         return run
 
@@ -295,7 +301,7 @@ class Launch:
         if len(self._true_domains) == 1:
             say(f"warning: all hosts keep {run.run_dir} in {min(self._true_domains)}. Its loss would take the run.")
         spares = max(len(self._hosts) - run.machines, 0)
-        place = "their own disks" if self._survey.has_local_disks else run.run_dir
+        place = "their own disks" if self._true_domains else run.run_dir
         say(f"starting on {len(self._hosts)} hosts, {spares} of them spare, with the commits in {place}.")
         end = None
         while not end:
@@ -347,10 +353,10 @@ def _identify(found: Survey, earlier: HostedRun | None) -> str:
 
 
 def _failure_domains(found: Survey) -> dict[str, list[Host]]:
-    """Returns the hosts of each failure domain, by that domain's name in a message. Shared storage has none."""
+    """Returns the hosts of each failure domain, by that domain's name in a message."""
     domains: dict[str, list[Host]] = {}
     drives = {host: f"one drive of {hosts[0].name}" for hosts in found.guests for host in hosts}
-    for host, facts in found.facts.items() if found.has_local_disks else ():
+    for host, facts in found.facts.items():
         name = f"the failure domain {facts.domain}" if facts.domain else drives.get(host, host.name)
         domains.setdefault(name, []).append(host)
     return domains

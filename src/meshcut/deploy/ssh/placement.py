@@ -21,6 +21,8 @@ from meshcut.rpc import Address
 
 ETCD_MEMBERS = 3
 
+_OTHER_REMEDIES = "If the run has used a lab's etcd, give that --etcd again. For a new run, choose another --run-dir."
+
 
 class Member(msgspec.Struct, frozen=True):
     """A host that runs a member of etcd."""
@@ -37,6 +39,8 @@ class LogSites:
     facts: Mapping[Host, Facts]
     noted: Sequence[Member] = ()
     """The members of the run's note, which gives names to those that have not answered."""
+    is_lone: bool = False
+    """Whether etcd has a single member, since the run has only two hosts, or one."""
 
     @property
     def disks(self) -> dict[Host, MemberDisk]:
@@ -48,15 +52,18 @@ class LogSites:
     @property
     def is_running(self) -> bool:
         """Whether another command is running most of the members."""
-        return sum(disk.is_running for disk in self.disks.values()) > ETCD_MEMBERS // 2
+        return sum(disk.is_running for disk in self.disks.values()) > (0 if self.is_lone else ETCD_MEMBERS // 2)
 
     @property
     def have_log_copies(self) -> bool:
-        """Whether any host has a copy of the log, which may outlast etcd."""
-        return any(facts.holdings[self.run_dir].has_log_copy for facts in self.facts.values())
+        """Whether any host has a copy of the log, and that log is known to have been in the hosts' own etcd."""
+        holdings = [facts.holdings[self.run_dir] for facts in self.facts.values()]
+        return bool(self.noted or self.disks) and any(held.has_log_copy for held in holdings)
 
     def choose(self, may_found: bool, adds_hosts: bool) -> tuple[Member, ...]:
         """Returns the members, or raises BadInput if they could not start. Only a submission `adds_hosts`."""
+        if self.is_lone:
+            return (self._lone_member(may_found),)
         chosen = self._voters()
         if self.is_running and len(chosen) < ETCD_MEMBERS and not adds_hosts:
             return tuple(Member(host, address) for host, address in chosen.items())
@@ -79,8 +86,8 @@ class LogSites:
             self._check_has_log(members, may_found)
         if len(members) < ETCD_MEMBERS:
             raise BadInput(
-                f"The hosts do not share {self.run_dir}, and a run on their own disks needs three of them to survive "
-                f"the loss of one. Only {len(members)} answer. Add a host, or use a shared directory or a bucket."
+                f"The hosts do not share {self.run_dir}, so three of them are to keep its commit log, and only "
+                f"{len(members)} answer. List only hosts that are up, or use a shared directory or a bucket."
             )
         return members
 
@@ -105,7 +112,18 @@ class LogSites:
             host: replace(facts, holdings={self.run_dir: Holding()}, taken_ports=facts.taken_ports | used)
             for host, facts in self.facts.items()
         }
-        return LogSites(self.run_dir, bare).choose(may_found=True, adds_hosts=True)
+        return LogSites(self.run_dir, bare, is_lone=self.is_lone).choose(may_found=True, adds_hosts=True)
+
+    def _lone_member(self, may_found: bool) -> Member:
+        """Returns the member as it was. With any other disk or address, only the log's copies can go on."""
+        if may_found and not self.disks:
+            host = next(iter(self.facts))
+            return Member(host, self._free_address(host, "", random.choice(ETCD_PORTS)))
+        for host, disk in list(self.disks.items())[:1]:
+            if disk.voters == (disk.address,) and self._free_address(host, disk.voters[0], 0) == disk.address:
+                return Member(host, disk.voters[0])
+        advice = "" if self.have_log_copies else f" List those that have {self.run_dir}/etcd. {_OTHER_REMEDIES}"
+        raise BadInput(f"Too few of the hosts that keep the run's commit log are at hand.{advice}")
 
     def _voters(self) -> dict[Host, str]:
         """Returns the hosts of the best log's voters, in the user's order, with the addresses that it has for them."""
@@ -160,10 +178,7 @@ class LogSites:
             return f"  {host.name}: has it{'' if is_same else f', but can no longer listen at {address}'}."
 
         lines = list(map(describe, voters)) or [f"  None of the hosts has {self.run_dir}/etcd."]
-        advice = (
-            "List at least two of them in --hosts, and a third host that is up. If the run has used a lab's etcd, give "
-            "that --etcd again. For a new run, choose another --run-dir."
-        )
+        advice = f"List at least two of them in --hosts, and a third host that is up. {_OTHER_REMEDIES}"
         lines += [] if self.have_log_copies else [advice]
         raise BadInput("\n".join(["Too few of the hosts that keep the run's commit log are at hand:", *lines]))
 

@@ -148,7 +148,7 @@ class HostedRun(msgspec.Struct, frozen=True):
 
         everyone = ",".join(member.address for member in self.members)
         command = ["etcd", f"{self.run_dir}/etcd", "--members", everyone, *["--new"] * founds]
-        is_whole = len(self.members) == ETCD_MEMBERS  # If not, another command is running the rest.
+        is_whole = len(self.members) in (1, ETCD_MEMBERS)  # If not, another command is running the rest.
         commands = {member.host: [*command, "--me", member.address] for member in self.members if is_whole}
         more = {"grace_s": grace_s, "outlasts": outlasts or [], "turn": command[:2]}
         with self.serving("etcd", commands, is_up, **more) as connections:
@@ -251,7 +251,7 @@ class FoundRun(msgspec.Struct, frozen=True):
         for host, why in self.silent.items():
             say(f"{host.name} {why}")
         with self._with_log() as (note, loss), note.offering(self.facts) as servers:
-            lost_log = LostLog(note.run_id, [host.name for host in note.hosts], loss) if loss else None
+            lost_log = LostLog(note.run_id, [host.name for host in self.silent], loss) if loss else None
             try:
                 yield {
                     "etcd": note.etcd,
@@ -271,7 +271,8 @@ class FoundRun(msgspec.Struct, frozen=True):
     @contextlib.contextmanager
     def _with_log(self) -> Iterator[tuple[HostedRun, str]]:
         """Has etcd running, and yields the note with its members. If only copies have the log, it also says why."""
-        note, sites = self.note, LogSites(self.note.run_dir, self.facts, self.note.members)
+        note = self.note
+        sites = LogSites(note.run_dir, self.facts, note.members, is_lone=len(note.members) == 1)
         with contextlib.ExitStack() as stack:
             with no_refusals():  # No flag of `status` or `export` is at fault.
                 loss = ""
