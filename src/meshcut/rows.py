@@ -51,6 +51,10 @@ class Rows:
 
     def _stack(self, numbers: range, given: Iterable[Any]) -> np.ndarray:
         rows = np.empty((len(numbers), *self.shape[1:]), self.dtype)
+        if isinstance(given, np.ndarray) and given.shape == rows.shape:
+            rows[...] = given
+            if given.dtype == self.dtype or (rows == given).all():
+                return rows
         for place, (number, row) in enumerate(zip(numbers, map(np.asarray, given), strict=True)):
             if row.shape != self.shape[1:]:
                 raise DataFault(f"Row {number} has the shape {row.shape}, not {self.shape[1:]}. Pad examples alike.")

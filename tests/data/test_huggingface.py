@@ -2,6 +2,8 @@
 
 import json
 import random
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -156,3 +158,18 @@ def test_a_dict_of_splits_is_refused():
     splits = datasets.DatasetDict(train=datasets.Dataset.from_dict({"id": [1]}))
     with pytest.raises(BadInput, match="one of its splits"):
         Feed({"web": splits}, batch_size=1)
+
+
+@pytest.mark.processes
+def test_a_process_exits_in_the_middle_of_a_parquet_file(tmp_path):
+    for number in range(2):
+        table = datasets.Dataset.from_dict({"x": np.zeros((50_000, 16))})
+        table.to_parquet(tmp_path / f"{number}.parquet", batch_size=1000)
+    script = """if True:
+        import datasets
+        from meshcut.data.feed import Feed
+        stream = datasets.load_dataset("parquet", data_files="*.parquet", split="train", streaming=True, cache_dir=".")
+        feed = Feed({"shuffled": stream.shuffle(0), "plain": stream}, batch_size=4)
+        feed(0)["x"][:]
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True, timeout=240)

@@ -16,8 +16,12 @@ _EPOCHS_APART = 1 << 40
 
 def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int) -> datasets.IterableDataset:
     """Returns a copy. If the user has shuffled the dataset, each pass and each seed gives it a new order."""
+    root = with_resumable_buffers(dataset._ex_iterable)
+    for node in _nodes(root):
+        if getattr(node, "_sleep_on_threads_shutdown", False):  # Shuffled Parquet would sleep for 5 s at each end.
+            node._sleep_on_threads_shutdown = False
     own = datasets.IterableDataset(
-        with_resumable_buffers(dataset._ex_iterable),
+        root,
         dataset.info,
         dataset.split,
         dataset._formatting,

@@ -5,11 +5,13 @@ are seeded for each example by its position, and for the collator by the batch's
 a resume change no bit.
 """
 
+import contextlib
 import functools
 import pickle
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils import data as torch_data
 
@@ -84,8 +86,8 @@ class LoadedExamples(Indexed):
         return self._examples(self._sampling.first_indices()[:1], [0], is_rare=True)[0]
 
     def records(self, positions: Sequence[int], seed: int) -> Sequence[Any]:
-        indices, seeds = self._sampling.indices(positions, seed), [mixed(seed, each) for each in positions]
-        return self._examples(indices, seeds, is_rare=len(positions) < 2)
+        indices = self._sampling.indices(positions, seed)
+        return self._examples(indices, _seeds(positions, seed), is_rare=len(positions) < 2)
 
     def _examples(self, indices: list[Any], seeds: list[int], is_rare: bool) -> list[Any]:
         """No worker is started for a few examples, unless the dataset may need its `worker_init_fn`."""
@@ -111,7 +113,7 @@ class LoadedExamples(Indexed):
 
         def arguments(start: int) -> tuple[Any, ...]:
             positions = range(start, start + len(rows))
-            return self._sampling.indices(positions, seed), [mixed(seed, each) for each in positions], True
+            return self._sampling.indices(positions, seed), _seeds(positions, seed), True
 
         if not self._workers:
             return self._reading(*arguments(first))
@@ -155,8 +157,9 @@ class _Reading:
         inner = dataset
         while type(inner) is torch_data.Subset:
             inner = inner.dataset
-        self._runs_no_code = is_batched and is_plain_table(inner)
-        self.sees_batches = is_batched and bool(getattr(inner, "__getitems__", None)) and not self._runs_no_code
+        self._is_table = is_batched and is_plain_table(inner)
+        self._runs_no_code = is_batched and type(inner) in (torch_data.TensorDataset, torch.Tensor, np.ndarray, list)
+        self.sees_batches = is_batched and bool(getattr(inner, "__getitems__", None)) and not self._is_table
         """Whether the dataset takes a batch's indices at once, and so may make each row depend on the others."""
 
     def __call__(self, indices: list[Any], seeds: list[int], collates: bool = False) -> Any:
@@ -166,20 +169,21 @@ class _Reading:
         if self.sees_batches:
             with seeded(seeds[0]):
                 examples = self._dataset.__getitems__(indices)
+        elif self._runs_no_code and self._collate is torch_data.default_collate:
+            examples = [self._dataset[index] for index in indices]
         else:
-            examples = self.examples(indices, seeds, may_share=True)
+            examples = self.examples(indices, seeds)
         return collated(self._collate, examples, mixed(seeds[0])) if self._is_batched else examples[0]
 
-    def examples(self, indices: list[Any], seeds: list[int], may_share: bool = False) -> list[Any]:
-        """Examples that go straight to the collator `may_share` their memory, as they do in PyTorch."""
-        if self._runs_no_code:
+    def examples(self, indices: list[Any], seeds: list[int]) -> list[Any]:
+        """Returns copies, since a collator may change its examples, and a dataset may reuse their memory."""
+        if self._is_table:
             return list(self._dataset.__getitems__(indices))
         examples = []
         with generators_restored():
             for index, seed in zip(indices, seeds, strict=True):
                 seed_all(seed)
-                example = self._example(index)
-                examples.append(example if may_share else detached(example))
+                examples.append(detached(self._example(index)))
         return examples
 
     def _example(self, index: Any) -> Any:
@@ -191,6 +195,11 @@ class _Reading:
         return found[0] if type(found) is list and len(found) == 1 else found
 
 
+def _seeds(positions: Sequence[int], seed: int) -> list[int]:
+    first = mixed(seed) >> 1
+    return [first + position for position in positions]
+
+
 def own_collator(loader: torch_data.DataLoader[Any]) -> Callable[[Any], Any] | None:
     """Returns a loader's `collate_fn`, unless that is PyTorch's default."""
     return None if loader.collate_fn in (torch_data.default_collate, torch_data.default_convert) else loader.collate_fn
@@ -198,14 +207,14 @@ def own_collator(loader: torch_data.DataLoader[Any]) -> Callable[[Any], Any] | N
 
 def collated(collate: Callable[[Any], Any], examples: Any, seed: int) -> Any:
     """Calls a collator. It would fail on the same examples again, so its error is one in the data."""
+    is_default = collate is torch_data.default_collate
     try:
-        with seeded(seed):
+        with contextlib.nullcontext() if is_default else seeded(seed):
             return collate(examples)
     except (OSError, MemoryError, MeshcutError):
         raise
     except Exception as error:
         advice = "Pad all examples to one shape, or give a `collate_fn` that does."
-        is_default = collate is torch_data.default_collate
         raise DataFault(
             f"The DataLoader's collator cannot make a batch. {type(error).__name__}: {error}\n"
             + (advice if is_default else "Correct the examples or `collate_fn`.")

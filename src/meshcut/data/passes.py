@@ -4,11 +4,15 @@ Hugging Face's and torchdata's iterables keep their state in the dataset, and Gr
 trusted: the lane compares the records that follow it with their hash.
 """
 
+import atexit
 import contextlib
 import copy
+import gc
 import itertools
 import sys
-from collections.abc import Callable, Iterator
+import time
+import weakref
+from collections.abc import Callable, Generator, Iterator
 from typing import Any
 
 import msgspec
@@ -18,10 +22,24 @@ from meshcut.data.records import detached
 from meshcut.data.seeding import Generators
 from meshcut.data.sources import Opened
 
-_RECORDS_AT_ONCE = 32
-"""Exchanging the global generators takes as long as reading a few small records."""
+_MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
+"""Exchanging the global generators takes 0.4 ms, so quick records are read many at a time. That changes no record."""
 _STATE_BYTES_A_RECORD = 64
 """A large state is taken less often, so that it costs no more than this."""
+_LAST_READS_S = 0.5
+"""Arrow's threads abort the process if they are still reading as it exits, and nothing can wait for them."""
+
+_unfinished: "weakref.WeakSet[Generator[Any, None, None]]" = weakref.WeakSet()
+"""The iterators of Hugging Face's streams."""
+
+
+def _close_unfinished() -> None:
+    """A process never exits if Arrow is still in the middle of a Parquet file when Python shuts down."""
+    for each in list(_unfinished):
+        with contextlib.suppress(Exception):  # Another thread may be inside it.
+            each.close()
+    gc.collect()
+    time.sleep(_LAST_READS_S)
 
 
 def is_huggingface_stream(dataset: Any) -> bool:
@@ -47,6 +65,10 @@ def open_plainly(dataset: Any, state: bytes | None) -> Opened:
     if state and hasattr(dataset, "load_state_dict"):
         dataset.load_state_dict(states.decode(state))
     records: Any = iter(dataset)
+    if is_huggingface_stream(dataset):
+        _unfinished.add(records)
+        atexit.unregister(_close_unfinished)
+        atexit.register(_close_unfinished)
     if state and hasattr(records, "set_state"):
         records.set_state(states.decode(state))
     return Opened(records, _saver(dataset, records))
@@ -91,16 +113,16 @@ class SeededPass:
         return msgspec.msgpack.encode(self._state)
 
     def _records(self) -> Iterator[Any]:
-        read = self._state.read
-        next_state_at = read + _RECORDS_AT_ONCE
+        read, at_once = self._state.read, 1
+        next_state_at = read + 1
         while True:
             if self._opened.save and read >= max(next_state_at, self._state.given):
                 own = self._opened.save()
                 self._state = _State(read, own, self._generators.changes(), read) if own else self._state
                 next_state_at = read + len(self._save()) // _STATE_BYTES_A_RECORD
-            wanted = min(read + 1, _RECORDS_AT_ONCE)  # Some callers want only the first record.
-            wanted += -(read + wanted) % self._group
+            wanted, began = at_once + -(read + at_once) % self._group, time.monotonic()
             records, error = self._read(wanted)
+            at_once = min(2 * at_once, _MOST_AT_ONCE) if time.monotonic() - began < _ENOUGH_S else at_once
             whole = len(records) - (read + len(records)) % self._group
             for record in records[: max(whole, 0)]:
                 read += 1
