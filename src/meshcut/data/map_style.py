@@ -13,13 +13,17 @@ class SeededExamples(Examples):
 
     def records(self, positions: Sequence[int], seed: int) -> Sequence[Any]:
         if positions and self.examples_a_pass and is_plain_table(self._dataset):
-            return list(self._dataset.__getitems__([self._index(position, seed) for position in positions]))
+            indices = [self._index(position, seed) for position in positions]
+            return [self._as_record(example) for example in self._dataset.__getitems__(indices)]
         with generators_restored():
             return super().records(positions, seed)
 
     def _read(self, index: int, position: int, seed: int) -> Any:
         seed_all(mixed(seed, position) if seed else position)
-        return super()._read(index, position, seed)
+        return self._as_record(super()._read(index, position, seed))
+
+    def _as_record(self, example: Any) -> Any:
+        return example
 
 
 def is_plain_table(dataset: Any) -> bool:

@@ -1,11 +1,11 @@
-"""Makes a batch function of a map-style dataset. Each machine reads only the examples that it needs.
+"""Makes a PyTorch job's batch function of a dataset or a `DataLoader`. Each machine reads only what it needs.
 
 Nothing here touches a dataset until a batch is asked for, which is after `make`. Even its `len` may fill a cache.
 """
 
-import contextlib
-import random
-from collections.abc import Callable, Iterator, Mapping
+import copy
+import dataclasses
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import cache, cached_property, partial
 from typing import Any
@@ -14,50 +14,72 @@ import numpy as np
 import torch
 
 from meshcut.corpus import hash_dataset
-from meshcut.data import Examples, Rows, Schedule
+from meshcut.data import Feed, Rows, Schedule, Stream
+from meshcut.data.adapters import is_data_loader, is_map_style, is_stream, source_of_batches
+from meshcut.data.loaders import collated
+from meshcut.data.map_style import SeededExamples
+from meshcut.data.samplers import Sampling
+from meshcut.data.schedules import as_feed
+from meshcut.data.seeding import seeded
 from meshcut.data.sources import Source
-from meshcut.data.stacking import Records
-from meshcut.errors import BadInput
+from meshcut.data.stacking import Records, stacked
+from meshcut.errors import BadInput, DataFault
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import ARRAYS, WideRows, leaves_of, map_leaves, requires_grad
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.frontend.torch.private_attributes import Unsent, hidden
-from meshcut.job.evaluation import Evaluation, Pass
+from meshcut.job.evaluation import SAME_SHAPES, Evaluation, Pass
 from meshcut.job.user_code import user_code
 
 _HASHED_EXAMPLES = 64
+_NUMBERS = (int, float, np.number, np.bool_)
 
 
 def as_batch_function(
     source: Any, batch_size: int | Mapping[int, int] | None, shuffle: bool, name: str
 ) -> Callable[[int], Any]:
-    """Returns a batch function as it is, and makes one of a map-style dataset."""
-    if isinstance(source, torch.utils.data.DataLoader | torch.utils.data.IterableDataset):
-        raise BadInput(
-            f"`{name}` is a {type(source).__name__}, which cannot go to the batch of a given step after a failure. "
-            "Give a map-style dataset with batch_size=, or wrap this in meshcut.data.Stream."
-        )
+    """Returns a batch function as it is, and makes one of any kind of dataset."""
     if callable(source):
         return source  # type: ignore[no-any-return]
-    if not (hasattr(source, "__getitem__") and hasattr(source, "__len__")):
-        raise BadInput(f"`{name}` is a {type(source).__name__}. Make it a function of the step's number, or a dataset.")
+    if is_data_loader(source):
+        return _of_loader(source, batch_size, shuffle) if name == "batch" else _of_loader(source, None, False)
+    if not (is_map_style(source) or is_stream(source)):
+        advice = 'Give a split, such as dataset["train"].' if isinstance(source, Mapping) and "train" in source else ""
+        advice = advice or "Make it a function of the step's number, a dataset or a DataLoader."
+        raise BadInput(f"`{name}` is a {type(source).__name__}. {advice}")
     if not batch_size:
-        raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.")
+        batches = None if shuffle else source_of_batches(source)
+        if batches:
+            return as_feed(batches)  # type: ignore[no-any-return]
+        advice = " If it yields whole batches, wrap it in meshcut.data.Stream." * is_stream(source)
+        raise BadInput(f"`{name}` is a dataset. Say how many examples make a batch, with batch_size=.{advice}")
+    if is_stream(source):
+        return Feed(_StreamedBatches(source, shuffle=shuffle), batch_size=batch_size)
     if isinstance(batch_size, Mapping):
         return Schedule({first: _Batches(source, size, shuffle, name) for first, size in batch_size.items()})
     return _Batches(source, batch_size, shuffle, name)
 
 
+def _of_loader(loader: Any, batch_size: int | Mapping[int, int] | None, shuffle: bool) -> Callable[[int], Any]:
+    if isinstance(batch_size, Mapping) and not shuffle:
+        return Feed(loader, batch_size=batch_size)
+    if shuffle or batch_size not in (None, loader.batch_size):
+        raise BadInput(
+            "`batch` is a DataLoader, which has its own batch size and order. Leave out the job's batch_size= and "
+            "shuffle=, and give any `eval_batch` a DataLoader too."
+        )
+    return as_feed(source_of_batches(loader))  # type: ignore[no-any-return]
+
+
 def one_pass(given: Evaluation, name: str) -> Callable[[], Pass]:
     """Returns what gives an evaluation's batches. Its data may also be a map-style dataset or a `DataLoader` of one."""
     data = given.data
-    is_loader = isinstance(data, torch.utils.data.DataLoader) and data.batch_size
-    if is_loader and not isinstance(data.dataset, torch.utils.data.IterableDataset):
-        return cache(partial(_pass_of_loader, data, given.count))
+    if is_data_loader(data) and not is_stream(data.dataset):
+        return cache(lambda: _pass_of_loader(data, name).at_most(given.count))
     if given.batch_size and isinstance(data, (Mapping, tuple, *ARRAYS)):
         of_columns = partial(_batch_of_columns, data, given.batch_size)
         return lambda: given.batches._replace(batch=of_columns)
-    if given.batch_size and not callable(data):
+    if given.batch_size and is_map_style(data) and not (callable(data) or is_stream(data)):
         given = replace(given, data=as_batch_function(data, given.batch_size, False, name))
     if isinstance(given.data, Source):
         given.data.is_for_evaluation = True
@@ -73,23 +95,28 @@ def _batch_of_columns(columns: Any, size: int, number: int) -> Any:
     return map_leaves(lambda _, x: None if x is None else x[number * size : (number + 1) * size], columns)
 
 
-def _pass_of_loader(loader: Any, count: int | None) -> Pass:
-    with _seeded(0):
-        indices = list(loader.sampler)
-    examples = len(indices) - len(indices) % loader.batch_size * loader.drop_last
-    return Pass.cut(partial(_batch_of_loader, loader, indices), examples, loader.batch_size).at_most(count)
+def _pass_of_loader(loader: Any, name: str) -> Pass:
+    batches = Sampling(loader).batches_of_a_pass()
+    if len(sizes := {len(indices) for indices in batches[:-1]}) > 1:
+        raise DataFault(f'The evaluation "{name}" has batches of {min(sizes)} and {max(sizes)} examples. {SAME_SHAPES}')
+    if not batches:
+        raise DataFault(f'The evaluation "{name}" has no examples. Check where it reads them from.')
+    examples = None if loader.batch_sampler is None else (len(batches[0]), len(batches[-1]))
+    return Pass(partial(_batch_of_loader, loader, batches), len(batches), examples)
 
 
-def _batch_of_loader(loader: Any, indices: list[Any], number: int) -> Any:
-    """Returns what a `DataLoader` yields if its sampler gives these indices."""
-    chosen = indices[number * loader.batch_size : (number + 1) * loader.batch_size]
-    with _seeded(number):
+def _batch_of_loader(loader: Any, batches: list[list[Any]], number: int) -> Any:
+    """Returns what a `DataLoader` yields if its sampler gives these batches of indices."""
+    with seeded(number):
+        if loader.batch_sampler is None:
+            return loader.collate_fn(loader.dataset[batches[number][0]])
         fetch = getattr(loader.dataset, "__getitems__", None)
-        return loader.collate_fn(fetch(chosen) if fetch else [loader.dataset[index] for index in chosen])
+        examples = fetch(batches[number]) if fetch else [loader.dataset[index] for index in batches[number]]
+    return collated(loader.collate_fn, examples, number + len(batches))
 
 
-class _Batches(Examples):
-    """The batches of a dataset. Random augmentations are seeded by the example's position, so a replay is the same."""
+class _Batches(SeededExamples):
+    """The batches of a map-style dataset."""
 
     _is_read_late = True
 
@@ -102,7 +129,8 @@ class _Batches(Examples):
         remedy = "Each example must be a nest of arrays or numbers."
         with user_code(f"reading the dataset `{self._name}`", remedy):
             _ = self.like
-            return self._seeded_example(0, seed=0)
+            with seeded(0):
+                return _with_arrays(self._dataset[0])
 
     def hash_corpus(self) -> int:
         """Returns a hash of some examples. PyTorch's are not arrays, and may be random."""
@@ -110,30 +138,44 @@ class _Batches(Examples):
         return hash_dataset([count, *self.records(range(0, count, max(count // _HASHED_EXAMPLES, 1)), 0)])
 
     def assemble(self, records: Records) -> Any:
-        form, columns = self._form, super().assemble(records)
-
-        def column(name: str, leaf: Any) -> Any:
-            if name not in columns:
-                return None if leaf is None else Unsent(name)
-            rows: Any = WideRows(columns[name]) if _is_wide(leaf) else columns[name]
-            rows.requires_grad = requires_grad(leaf)
-            return rows
-
-        return map_leaves(column, form, private=hidden)
+        return _in_form_of(self._form, super().assemble(records))
 
     def of_first_pass(self, number: int) -> Any:
         """Returns a batch without the examples of the second pass. Its containers need not be JAX's."""
         batch, rows = self(number), self.examples_a_pass - number * self.rows_a_call
         return map_leaves(lambda _, x: x[:rows] if isinstance(x, Rows) and rows < self.rows_a_call else x, batch)
 
-    def _read(self, index: int, position: int, seed: int) -> dict[str, Any]:
-        leaves = leaves_of(self._seeded_example(index, position))
-        arrays = {name: leaf for name, leaf in leaves.items() if isinstance(leaf, ARRAYS)}
-        return {name: _as_array(x) for name, x in arrays.items()}
+    def _as_record(self, example: Any) -> dict[str, np.ndarray]:
+        return _arrays_of(example)
 
-    def _seeded_example(self, index: int, seed: int) -> Any:
-        with _seeded(seed):
-            return _with_arrays(self._dataset[index])
+
+class _StreamedBatches(Stream):
+    """The examples of an iterable dataset, which are put together like those of a map-style one."""
+
+    def assemble(self, records: Records) -> Any:
+        like = records.like
+        flat = replace(
+            records, load=lambda rows: [*map(_arrays_of, records.load(rows))], sample=lambda: _arrays_of(like)
+        )
+        return _in_form_of(_with_arrays(like), stacked(flat))
+
+
+def _arrays_of(example: Any) -> dict[str, np.ndarray]:
+    leaves = leaves_of(_with_arrays(example))
+    return {name: _as_array(leaf) for name, leaf in leaves.items() if isinstance(leaf, ARRAYS)}
+
+
+def _in_form_of(example: Any, columns: Mapping[str, Rows]) -> Any:
+    """Returns a batch that has an example's containers, and the columns of `_arrays_of` as its leaves."""
+
+    def column(name: str, leaf: Any) -> Any:
+        if name not in columns:
+            return None if leaf is None else Unsent(name)
+        rows: Any = WideRows(columns[name]) if _is_wide(leaf) else columns[name]
+        rows.requires_grad = requires_grad(leaf)
+        return rows
+
+    return map_leaves(column, example, private=hidden)
 
 
 def _is_wide(leaf: Any) -> bool:
@@ -145,24 +187,28 @@ def _as_array(leaf: Any) -> np.ndarray:
     return wide.bits_of(array) if _is_wide(leaf) else array
 
 
-def _with_arrays(example: Any) -> Any:
-    """Makes an array of each list of numbers, which is how tokenizers return ids."""
+def _with_arrays(example: Any, is_whole: bool = True) -> Any:
+    """Makes an array of each list of numbers, which is how tokenizers return ids, in any container and at any depth.
+
+    Such lists that have one length are joined too, unless they make up the `is_whole` example, like `[ids, mask]`.
+    """
+    inside = partial(_with_arrays, is_whole=False)
     if isinstance(example, Mapping):
-        return {key: _with_arrays(value) for key, value in example.items()}
-    if isinstance(example, list) and example and all(isinstance(each, int | float) for each in example):
+        return {key: inside(value) for key, value in example.items()}
+    if isinstance(example, list) and example and all(isinstance(each, _NUMBERS) for each in example):
         return np.asarray(example)
+    if type(example) is list:
+        items = [inside(each) for each in example]
+        is_table = all(type(each) is list for each in example) and all(isinstance(x, np.ndarray) for x in items)
+        return np.stack(items) if is_table and not is_whole and len({x.shape for x in items}) == 1 else items
+    if type(example) is tuple:
+        return tuple(map(inside, example))
+    if isinstance(example, tuple) and hasattr(example, "_fields"):
+        result = type(example)(*map(inside, example))
+        getattr(result, "__dict__", {}).update(getattr(example, "__dict__", {}))
+        return result
+    if dataclasses.is_dataclass(example) and not isinstance(example, type):
+        example = copy.copy(example)
+        for field in dataclasses.fields(example):
+            object.__setattr__(example, field.name, inside(getattr(example, field.name)))
     return example
-
-
-@contextlib.contextmanager
-def _seeded(seed: int) -> Iterator[None]:
-    states = random.getstate(), np.random.get_state(), torch.get_rng_state()
-    random.seed(seed)
-    np.random.seed(seed % 2**32)
-    torch.default_generator.manual_seed(seed)
-    try:
-        yield
-    finally:
-        random.setstate(states[0])
-        np.random.set_state(states[1])
-        torch.set_rng_state(states[2])
