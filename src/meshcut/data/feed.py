@@ -97,6 +97,11 @@ class Feed:
         """Whether its batches may hold PyTorch's tensors."""
         return any(source.gives_tensors for source in self.sources_of())
 
+    @property
+    def may_be_ragged(self) -> bool:
+        """Whether a collator or a library's dataset decides the shapes of its batches."""
+        return bool(self._collate) or any(source.may_be_ragged for source in self.given)
+
     def sources_of(self, name: str | None = None) -> list[Source]:
         """Returns the sources that any stage has under a name, or all of them."""
         found = (x for stage in self.stages for its_name, x in stage.sources.items() if name in (None, its_name))

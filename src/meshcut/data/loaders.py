@@ -39,7 +39,7 @@ class LoadedExamples(Indexed):
     If the loader has `batch_size=None` and `gives_batches`, each of its items is a batch.
     """
 
-    gives_tensors = True
+    gives_tensors = may_be_ragged = True
 
     def __init__(self, loader: torch_data.DataLoader[Any], gives_batches: bool = False) -> None:
         self._loader, self._sampling = loader, Sampling(loader)

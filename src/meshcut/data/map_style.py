@@ -11,6 +11,8 @@ from meshcut.data.seeding import generators_restored, mixed, seed_all
 class SeededExamples(Examples):
     """The global generators are seeded for each example by its position, so a replay is the same."""
 
+    may_be_ragged = True
+
     def records(self, positions: Sequence[int], seed: int) -> Sequence[Any]:
         if positions and self.examples_a_pass and is_plain_table(self._dataset):
             indices = [self._index(position, seed) for position in positions]

@@ -31,6 +31,8 @@ class Source(abc.ABC):
     same_everywhere = False
     """Whether no second machine needs to load its rows."""
     lanes = 1
+    may_be_ragged = False
+    """Whether it is a library's dataset, which is often written for batches of any shape."""
     gives_tensors = False
     """Whether its batches may hold PyTorch's tensors."""
     collator: Callable[[list[Any]], Any] | None = None

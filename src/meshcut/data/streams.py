@@ -11,7 +11,7 @@ import numpy as np
 from meshcut.corpus import hash_dataset, is_from_grain
 from meshcut.data.cursor import Cursor, Offset, Place, Standing
 from meshcut.data.mixture import Stage
-from meshcut.data.passes import SeededPass, for_pass, open_plainly
+from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, open_plainly
 from meshcut.data.reader import Reader
 from meshcut.data.records import arrays_in, count_rows, digests_of_rows, has_rows, hash_record
 from meshcut.data.seeding import Generators, mixed, seeded
@@ -60,6 +60,7 @@ class Stream(Streamed):
             )
         self.has_one_iterator = not (self._is_function or self.lanes > 1 or isinstance(data, list | tuple))
         self.has_one_iterator &= not (is_from_grain(data) or hasattr(data, "load_state_dict"))
+        self.may_be_ragged = is_huggingface_stream(data)
         self._first_state: bytes | None = None
         """Where the data begins, if it is an iterator that can be set back, as Grain's can."""
         if isinstance(data, Iterator) and hasattr(data, "set_state"):

@@ -12,6 +12,7 @@ child.py              gives a job file a fresh process, when it is named from Py
 jax_settings.py       passes the caller's settings of JAX on to that process and to batch loaders
 assignments.py        refuses such a call if the caller has assigned to one of the job's modules
 hashing.py            hashes batches, and hashes.py defines what a commit records of those hashes
+first_batches.py      finds ragged rows and changing shapes before anything is compiled
 going_on.py           works out the cursor with which a command goes on from a commit
 data_sample.py        shows whether two processes have built the same job
 audit.py              divides the earlier batches among machines at a resume, and judges what they find

@@ -1,0 +1,154 @@
+"""A PyTorch job takes a DataLoader, a dataset or a stream as its `batch`, in real runs too."""
+
+import collections
+import dataclasses
+import json
+import os
+import runpy
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+import meshcut
+from tests.runtime.commands import train
+from tests.support.examples import EXAMPLES
+
+torch = pytest.importorskip("torch")
+JOB = Path(__file__).with_name("loader_job.py")
+Pair = collections.namedtuple("Pair", "ids label")
+
+
+@dataclasses.dataclass(frozen=True)
+class Fields:
+    ids: list
+    label: int
+
+
+def batch_of(examples, **options):
+    from meshcut.frontend.torch.datasets import as_batch_function
+
+    return as_batch_function(examples, **{"batch_size": 2, "shuffle": False, "name": "batch"} | options)(0)
+
+
+@pytest.mark.parametrize("wrap", [list, iter], ids=["map-style", "iterable"])
+@pytest.mark.parametrize(
+    ("example", "ids"),
+    [
+        (lambda ids: (ids, 0), lambda batch: batch[0]),
+        (lambda ids: [ids, ids], lambda batch: batch[1]),
+        (lambda ids: Pair(ids, 0), lambda batch: batch.ids),
+        (lambda ids: Fields(ids, 0), lambda batch: batch.ids),
+        (lambda ids: ({"a": [{"b": ids}]}, "text"), lambda batch: batch[0]["a"][0]["b"]),
+        (lambda ids: {"table": [ids, ids]}, lambda batch: np.asarray(batch["table"])[:, 1]),
+        (lambda ids: {"uneven": [[1], ids]}, lambda batch: batch["uneven"][1]),
+        (lambda ids: (list(np.array(ids)),), lambda batch: batch[0]),
+    ],
+)
+def test_a_list_of_numbers_is_one_row_in_any_container(example, ids, wrap):
+    rows = [[1, 2, 3], [4, 5, 6]]
+    examples = [*map(example, rows)]
+
+    class Iterable(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(examples)
+
+    assert np.asarray(ids(batch_of(examples if wrap is list else Iterable()))).tolist() == rows
+
+
+@pytest.mark.parametrize("options", [{"batch_size": 3}, {"shuffle": True}])
+def test_a_loader_is_not_given_a_second_size_or_order(options):
+    with pytest.raises(meshcut.BadInput, match="its own batch size and order"):
+        batch_of(torch.utils.data.DataLoader(range(4), 2), **options)
+
+
+def test_an_evaluation_counts_the_examples_of_a_batch_sampler():
+    from meshcut.frontend.torch.datasets import one_pass
+
+    def pass_of(**options):
+        return one_pass(meshcut.Evaluation(print, torch.utils.data.DataLoader(range(7), **options)), "valid")()
+
+    whole = pass_of(batch_sampler=[[6, 5, 4], [3, 2, 1], [0]])
+    assert (whole.length, whole.examples, whole.batch(1).tolist()) == (3, (3, 1), [3, 2, 1])
+    assert pass_of(batch_size=3, drop_last=True)[1:3] == (2, (3, 3))
+    assert pass_of(batch_size=None).examples is None
+    with pytest.raises(meshcut.BadInput, match="batches of 1 and 2 examples"):
+        pass_of(batch_sampler=[[0], [1, 2], [3, 4]])
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("kind", ["workers", "collator", "stream"])
+def test_a_run_goes_through_epochs_a_kill_and_a_resume_as_an_undisturbed_one(kind, tmp_path):
+    def command(name, steps):
+        flags = "--set", f"kind={kind}", "--seed", 3, "--commit-every", 5
+        return train(tmp_path / name, *flags, steps=steps, mesh="data=2", job=JOB)
+
+    with command("rough", 10**6) as rough:
+        killed_at = rough.await_event("commit")["time"]
+        os.kill(rough.pid("worker_started", rank=1), signal.SIGKILL)
+        rough.await_recovery(killed_at)
+        rough.process.send_signal(signal.SIGINT)
+        steps = (rough.result(130)["committed_step"] // 13 + 2) * 13
+    with command("calm", steps) as calm, command("rough", steps) as resumed:
+        assert resumed.result()["state_digest"] == calm.result()["state_digest"]
+        passes = np.reshape([event["metrics"]["ids"] for event in calm.events("step")], (-1, 26))
+    assert (np.sort(passes) == np.arange(26)).all() and len(np.unique(passes, axis=0)) == len(passes)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(("kind", "cause"), [("longest", r"Batch 3 has float32\[4, 4\]"), ("ragged", "Pad examples")])
+def test_batches_of_other_shapes_are_refused_before_any_step(kind, cause, tmp_path):
+    job = runpy.run_path(JOB)["build"]({"data": 1}, kind)
+    with pytest.raises(meshcut.BadInput, match=cause):
+        meshcut.train(job, steps=9, run_dir=tmp_path, observers=[])
+    assert '"step"' not in "".join(path.read_text() for path in tmp_path.glob("events.jsonl"))
+
+
+@pytest.mark.processes
+def test_a_jax_job_takes_a_data_loader_and_its_tensors(tmp_path):
+    def collate(examples):
+        return collections.UserDict(x=torch.tensor(examples, dtype=torch.bfloat16))
+
+    loader = torch.utils.data.DataLoader(range(10), 4, shuffle=True, collate_fn=collate, num_workers=1)
+    job = meshcut.Job({"data": 2}, lambda key: jnp.zeros(()), loader, lambda w, batch: (w + batch["x"].sum(), {"w": w}))
+    assert meshcut.train(job, steps=6, run_dir=tmp_path, observers=[]).metrics["w"] == 90
+
+
+@pytest.fixture(scope="module")
+def tiny_model(tmp_path_factory):
+    import tokenizers
+    import transformers
+
+    from tests.torch.architectures import VOCABULARY, llama
+
+    folder, words = tmp_path_factory.mktemp("model"), tokenizers.Tokenizer(tokenizers.models.BPE(unk_token="?"))
+    trainer = tokenizers.trainers.BpeTrainer(vocab_size=VOCABULARY, special_tokens=["?", "<end>"], limit_alphabet=30)
+    words.train([str(EXAMPLES / "demo.txt")], trainer)
+    transformers.PreTrainedTokenizerFast(tokenizer_object=words, eos_token="<end>").save_pretrained(folder)
+    llama().save_pretrained(folder)
+    return folder
+
+
+def test_the_example_keeps_the_documents_of_a_row_apart(tiny_model):
+    import transformers
+
+    from meshcut.data import Feed
+
+    logits_of = runpy.run_path(EXAMPLES / "pytorch" / "pretrain.py")["logits_of"]
+    model, documents = transformers.AutoModelForCausalLM.from_pretrained(tiny_model), [[3, 4, 5], [6, 7, 8, 9, 10]]
+    batch = {name: torch.tensor(np.asarray(rows)) for name, rows in Feed(documents, batch_size=1, length=8)(0).items()}
+    apart = torch.cat([model(torch.tensor([document])).logits for document in documents], 1)
+    torch.testing.assert_close(logits_of(model, batch), apart)
+
+
+@pytest.mark.processes
+def test_the_example_ends_with_one_digest_through_a_lost_machine_and_new_weights(tiny_model, tmp_path):
+    script = EXAMPLES.parent / "benchmarks" / "mixture_history.py"
+    flags = [f"--name={tiny_model}", "--steps=20", "--length=16", "--machines=2", "--commit-every=10"]
+    done = subprocess.run([sys.executable, script, tmp_path, *flags], stdout=subprocess.PIPE, check=True)
+    result = json.loads(done.stdout.splitlines()[-1])
+    assert result["disturbed"] == result["undisturbed"] and result["aborts"]
