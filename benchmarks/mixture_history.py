@@ -83,7 +83,7 @@ class Trial:
         flags += ("--commit-every", options.commit_every, "--keep", 1, "--rehearsal", "--json")
         return started("train", EXAMPLE, "--run-dir", run, *flags)
 
-    def on_machines(self, run: Path, steps: int, *flags: Any, is_rough: bool = False, **settings: Any) -> dict[str, Any]:
+    def on_machines(self, run: Path, steps: int, *flags: Any, is_rough: bool = False, **settings: Any) -> Any:
         with socket.create_server(("127.0.0.1", 0)) as free:
             address = f"127.0.0.1:{free.getsockname()[1]}"
         agent = ("agent", "--coordinators", address, "--secret-file", self._secret, "--run-dir", run, "--workers", 1)

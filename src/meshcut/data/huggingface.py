@@ -20,14 +20,9 @@ def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int) -> datas
     for node in _nodes(root):
         if getattr(node, "_sleep_on_threads_shutdown", False):  # Shuffled Parquet would sleep for 5 s at each end.
             node._sleep_on_threads_shutdown = False
-    own = datasets.IterableDataset(
-        root,
-        dataset.info,
-        dataset.split,
-        dataset._formatting,
-        dataset._distributed,
-        dataset._token_per_repo_id,
-    )
+    # The library's own copy would share all its attributes with the original, and its epoch with other processes.
+    own = object.__new__(type(dataset))
+    vars(own).update(vars(dataset), _ex_iterable=root, _epoch=dataset.epoch)
     later = passes + (mixed(seed) % _EPOCHS_APART if seed else 0)
     own.set_epoch(dataset.epoch + later * _may_be_reshuffled(dataset._ex_iterable))
     return own
