@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from meshcut.errors import BadInput
+from meshcut.project.entering import as_data
 from meshcut.storage import bucket_url
 
 
@@ -72,7 +73,7 @@ def with_absolute_paths(sources: Iterable[Weights]) -> tuple[Weights, ...]:
 
 
 def _absolute(path: str) -> str:
-    return os.path.join(os.getcwd(), os.path.expanduser(path))
+    return os.path.join(os.getcwd(), as_data(os.path.expanduser(path)))
 
 
 def _each(given: Any) -> Iterable[Any]:

@@ -24,11 +24,11 @@ def resolve_job(
     devices: int | None,
     settings: Mapping[str, str] | None,
     options: Options,
-    text: bytes | None = None,
+    is_imported: bool = False,
 ) -> Job:
-    """Returns the job, after building it if it is a file. `text` is that of the file, if it has been read."""
-    sizes = resolve_mesh(job, mesh, devices, settings, options, text)
-    return load_job(job_spec(job, settings, options, text), sizes) if is_file(job) else Job.like(job, sizes)
+    """Returns the job, after building it if it is a file."""
+    sizes = resolve_mesh(job, mesh, devices, settings, options, is_imported)
+    return load_job(job_spec(job, settings, options, is_imported), sizes) if is_file(job) else Job.like(job, sizes)
 
 
 def resolve_mesh(
@@ -37,7 +37,7 @@ def resolve_mesh(
     devices: int | None,
     settings: Mapping[str, str] | None,
     options: Options,
-    text: bytes | None = None,
+    is_imported: bool = False,
 ) -> dict[str, int]:
     """Returns the mesh's axis sizes. If only a number of devices is given, it searches for the best mesh."""
     if is_file(job):
@@ -46,7 +46,7 @@ def resolve_mesh(
         if devices is None:
             return axis_sizes(mesh)
         devices = as_annotated("devices", devices, int)
-        return choose_mesh(job_spec(job, settings, options, text), devices, replace(options, replay=None))
+        return choose_mesh(job_spec(job, settings, options, is_imported), devices, replace(options, replay=None))
     if not hasattr(job, "step"):
         raise BadInput(f"The job is a {type(job).__name__}. Give a meshcut.Job, or the path of a job file.")
     if devices is not None or settings:
@@ -59,6 +59,6 @@ def plan_job(job: Job, options: Options, weights: tuple[Weights, ...]) -> Compil
     return compile_from(job, choose_start(job, weights, options), options)
 
 
-def job_spec(path: Any, settings: Mapping[str, str] | None, options: Options, text: bytes | None) -> JobSpec:
+def job_spec(path: Any, settings: Mapping[str, str] | None, options: Options, is_imported: bool = False) -> JobSpec:
     """Returns what is needed to build a job file."""
-    return JobSpec(os.fspath(path), dict(settings or {}), text, accelerator_of(options))
+    return JobSpec(os.fspath(path), dict(settings or {}), accelerator_of(options), is_imported)

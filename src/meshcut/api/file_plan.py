@@ -1,7 +1,7 @@
 """The plan of a job file, whose graphs are in the process that ran the file.
 
 The caller gets the figures and the bundle, and that process answers the other questions. Each holds a whole compiler,
-so only the latest few are kept. An older plan starts another when it is asked, which replays it from the frozen source.
+so only the latest few are kept. An older plan starts another when it is asked, which replays it from the same copy.
 """
 
 import threading
@@ -19,8 +19,8 @@ from meshcut.compiler import Compiled, Options
 from meshcut.errors import BadInput
 from meshcut.job import load_job
 from meshcut.job.child import Child
-from meshcut.job.frozen import JobCode
-from meshcut.job.load import read_job_file
+from meshcut.project.code import JobCode
+from meshcut.project.command import copy_for_good
 from meshcut.report.plan import Plan
 from meshcut.weights import Weights
 
@@ -115,11 +115,11 @@ def _no_graphs() -> NoReturn:
 
 def _plan(request: Request, vet: Vetting) -> tuple[Compiled, JobCode]:
     global _own_plan
-    text = read_job_file(request.path)
-    job = resolve_job(request.path, request.mesh, request.devices, request.settings, request.options, text)
+    copy = copy_for_good(request.path)
+    job = resolve_job(request.path, request.mesh, request.devices, request.settings, request.options)
     compiled = plan_job(job, request.options, request.weights)
     _own_plan = Plan(compiled, request.title)
-    return _without_graphs(compiled), vet(JobCode.capture(request.path, text))
+    return _without_graphs(compiled), vet(copy.complete())
 
 
 def _without_graphs(compiled: Compiled) -> Compiled:
@@ -129,8 +129,8 @@ def _without_graphs(compiled: Compiled) -> Compiled:
 
 def _replay(request: Request, code: JobCode) -> None:
     global _own_plan
-    code.install()
-    spec = job_spec(request.path, request.settings, request.options, code.job_file.text)
+    copy_for_good(code.job_file, code)
+    spec = job_spec(code.job_file, request.settings, request.options)
     with warnings.catch_warnings(action="ignore"):  # The caller has had them.
         job = load_job(spec, request.mesh or {})
         _own_plan = Plan(plan_job(job, request.options, request.weights), request.title)

@@ -3,17 +3,17 @@
 import functools
 import os
 import pickle
+import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
-from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
-
-from meshcut.errors import BadInput, DoesNotFit
+from meshcut.errors import BadInput
 from meshcut.job.child import Child, Surroundings, ask_caller
-from meshcut.job.earlier_jobs import search_path_for
-from meshcut.job.frozen import JobCode, keeping_source
+from meshcut.job.in_caller import imported_job, search_path_for
+from meshcut.project.code import JobCode
+from meshcut.project.entering import copy_of, original_of
+from meshcut.project.modules import own_modules
 from meshcut.runtime.os import orphans, processes
 from meshcut.sharding import Mesh
 
@@ -41,17 +41,19 @@ class JobFile:
 
     path: str
     surroundings: Surroundings
+    steps: int = 0
+    """The number of batches that the call will train on."""
 
     @staticmethod
-    def named(path: str | os.PathLike[str]) -> "JobFile":
+    def named(path: str | os.PathLike[str], steps: int = 0) -> "JobFile":
         """Returns the file at a path, unless it is the one that is making the call as it is loaded."""
         processes.open_standard_streams()
         here, real = Surroundings.here(), os.path.realpath(path)
         if real in (outer := here.environment.get(_OUTER_JOBS_VARIABLE, "").splitlines()):
             raise BadInput(f'{path} names itself as a job when it is run. Put that under `if __name__ == "__main__":`.')
         environment = here.environment | {_OUTER_JOBS_VARIABLE: "\n".join([*outer, real])}
-        search_path = list(map(str, search_path_for(path)))
-        return JobFile(os.fspath(path), replace(here, environment=environment, search_path=search_path))
+        search_path = search_path_for(os.fspath(path))
+        return JobFile(os.fspath(path), replace(here, environment=environment, search_path=search_path), steps)
 
     def start(self) -> Child:
         """Starts a process for it."""
@@ -60,58 +62,48 @@ class JobFile:
     def call(
         self, child: Child, function: Callable[["Vetting"], T], callbacks: Mapping[str, Callable[..., Any]] = {}
     ) -> T:
-        """Has the child call a function that loads the job. It refuses if the caller has assigned to its modules."""
-        return child.call(functools.partial(_vetted, self.path, function), {**callbacks, "vet": self._vet})
+        """Has the child call a function that loads the job. It refuses if this process would build another job."""
+        return child.call(functools.partial(_vetted, function), {**callbacks, "vet": self._vet})
 
-    def _vet(self, files: dict[str, str], bindings: dict[str, int] | None, build: bytes | None) -> list[str] | BadInput:
+    def _vet(self, files: dict[str, str], build: bytes) -> BadInput | None:
         """Returns a refusal for the child to raise, so that it cleans up as after any other."""
-        from meshcut.api.library_settings import refuse_unseen_settings
-        from meshcut.job.assignments import refuse_assignments, refuse_bindings, unsteady_globals
+        from meshcut.api.library_settings import Build, refuse_another_job
 
+        own = {name: getattr(sys.modules[name], "__file__", None) for name in files.keys() & sys.modules.keys()}
+        shared = sorted(name for name, file in own.items() if not file or os.path.realpath(file) == files[name])
         try:
-            refuse_bindings(bindings)
-            unread = refuse_assignments(files, self.surroundings)
-            if build:
-                refuse_unseen_settings(build, self.surroundings, unsteady_globals(files))
-            return unread
+            refuse_another_job(Build(build, shared, bool(imported_job(self.path)), self.steps), self.surroundings)
         except BadInput as refusal:
             return refusal
+        return None
 
 
 class Vetting:
-    """Has the caller compare its own copies of the job's modules, once the child knows which those are."""
+    """Has the caller compare its own build of the job, once the child has built it."""
 
     def __init__(self) -> None:
-        self.is_done = self.has_failed = False
+        self.is_done = False
 
     def __call__(self, code: JobCode) -> JobCode:
-        from meshcut.job.assignments import gin_bindings
+        self.compare()
+        return code
+
+    def compare(self) -> None:
+        """Raises the caller's refusal. Only the first call asks."""
         from meshcut.job.load import last_loaded
 
-        files = {name: file.path for name, file in {"": code.job_file, **code.modules}.items()}
-        self.is_done = True
-        # As a pickle, the caller need not import JAX to pass it on.
-        build = pickle.dumps(last_loaded[0]) if last_loaded and not self.has_failed else None
-        if isinstance(answer := ask_caller("vet", files, gin_bindings(), build), BadInput):
-            raise answer
-        return msgspec.structs.replace(code, withheld=tuple(answer))
+        if last_loaded and not self.is_done:
+            self.is_done = True
+            found = own_modules(copy_of(last_loaded[0][0].path))
+            files = {name: original_of(os.path.realpath(file)) for name, file in found.items()}
+            # As a pickle, the caller need not import JAX to pass it on.
+            if refusal := ask_caller("vet", files, pickle.dumps(last_loaded[0])):
+                raise refusal
 
 
-def _vetted(path: str, function: Callable[[Vetting], T]) -> T:
-    """Runs in the child. A job may also be refused for want of a value that the caller has assigned."""
+def _vetted(function: Callable[[Vetting], T]) -> T:
+    """Runs in the child."""
     orphans.end_at_exit()
-    vetting = Vetting()
-
-    def vet_unless_done() -> None:
-        if not vetting.is_done and os.path.isfile(path) and os.access(path, os.R_OK):
-            vetting(JobCode.capture(path, Path(path).read_bytes()))
-
-    with keeping_source():
-        try:
-            result = function(vetting)
-        except (BadInput, DoesNotFit):
-            vetting.has_failed = True
-            vet_unless_done()
-            raise
-        vet_unless_done()
+    result = function(vetting := Vetting())
+    vetting.compare()
     return result

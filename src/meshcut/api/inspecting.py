@@ -17,6 +17,7 @@ from meshcut.checkpoint.formats.export import export_destination
 from meshcut.errors import BadInput
 from meshcut.job.child import Signalled, ask_caller
 from meshcut.plain_numbers import as_annotated
+from meshcut.project.command import copy_for_good
 from meshcut.report.progress import notice_for
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime import Cluster
@@ -125,5 +126,6 @@ def _isolated(subject: Subject, action: Callable[..., T]) -> T:
 
 
 def _in_child(subject: Subject, action: Callable[..., T], vet: Vetting) -> T:
+    copy_for_good(subject.job)
     subject = dataclasses.replace(subject, choices={**subject.choices, "vet_code": vet})
     return action(subject, observe=partial(ask_caller, "observe"))

@@ -1,10 +1,14 @@
 """Builds a job in a process that is thrown away afterwards, and says what it computes (see library_settings.py)."""
 
 import contextlib
+import dataclasses
 import hashlib
+import importlib
+import os
 import pickle
 import random
 import sys
+import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -13,7 +17,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.api.outlines import Outline
+from meshcut.api.outlines import Build, Outline
 from meshcut.data import Rows
 from meshcut.frontend.jax.from_jaxpr import import_jaxpr
 from meshcut.frontend.jax.jaxprs import make_jaxpr, shape_of
@@ -21,17 +25,16 @@ from meshcut.frontend.jax.placement import ConstraintPolicy
 from meshcut.ir.keys import to_stored
 from meshcut.ir.printer import describe_params
 from meshcut.jax_compat import answer_reads, evaluate_now
-from meshcut.job import Job, load
+from meshcut.job import Job, as_target, in_caller, load
 from meshcut.job.data_sample import sample_of
-from meshcut.job.held_values import own_numbers
 from meshcut.job.jax_settings import JaxSettings, set_jax_settings
-from meshcut.own_code import is_users_code, loaded_namespaces
 from meshcut.rules import decomposition_for
 
 _SEED = 0x6D657368
-_BATCHES = 3
+_FIRST_BATCHES = 3
 """A warm-up or a decay, which a PyTorch job's batches carry, does not show in the first."""
-
+LATE_BATCHES_S = 1.0
+"""Later ones are made for this long, at numbers that double. So one that reads all the data before it ends that."""
 
 MOST_READS, MOST_READ_BYTES = 256, 256 << 20
 """Nothing is known of a job that reads more of its JAX arrays than this."""
@@ -41,8 +44,8 @@ class _Departure(BaseException):
     """The job reads an array whose value cannot be had. Its own handlers must not catch this."""
 
 
-def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool, guide: Outline | None) -> Outline | None:
-    """Returns the outline of the job's functions, its first batches, and the numbers that it keeps for later ones.
+def outline_of(build: Build, settings: JaxSettings, builds_in_trace: bool, guide: Outline | None) -> Outline | None:
+    """Returns the outline of the job's functions, its first batches, and some of the later ones.
 
     A fork cannot compute a JAX array. If the job reads one, the value comes from `guide`, a fresh process's outline.
     """
@@ -60,17 +63,19 @@ def outline_of(build: bytes, settings: JaxSettings, builds_in_trace: bool, guide
         return answers[-1][1]
 
     try:
-        return _outline(*_trace(build, settings, builds_in_trace, value_of))._replace(answers=tuple(answers))
+        jaxpr, arrays, late = _trace(build, settings, builds_in_trace, value_of)
+        return _outline(jaxpr, arrays)._replace(answers=tuple(answers), batches=len(late))
     except _Departure:
         return Outline("", []) if guide else None
 
 
 def _trace(
-    build: bytes, settings: JaxSettings, builds_in_trace: bool, value_of: Callable[[Any], np.ndarray]
-) -> tuple[Any, list[Any]]:
-    """Returns one jaxpr of all the job's functions, and its other arrays."""
-    _start_afresh(settings)
-    spec, mesh = pickle.loads(build)
+    build: Build, settings: JaxSettings, builds_in_trace: bool, value_of: Callable[[Any], np.ndarray]
+) -> tuple[Any, list[Any], list[int]]:
+    """Returns one jaxpr of all the job's functions, its other arrays, and the numbers of its late batches."""
+    spec, mesh = pickle.loads(build.arguments)
+    spec, late = dataclasses.replace(spec, is_imported=True), list[int]()
+    _start_alike(build, spec, settings)
     built = None if builds_in_trace else load.load_job(spec, mesh)
     arrays: list[Any] = []
 
@@ -84,14 +89,23 @@ def _trace(
         job: Job = built or load.load_job(spec, mesh)
         state = jax.jit(job.init)(jax.random.key(0))
         with contextlib.suppress(Exception):  # The data may end there.
-            for number in range(1, _BATCHES):
+            for number in range(1, _FIRST_BATCHES):
                 batch_like(job.batch(number))
-        arrays.extend(np.float64(each) for each in own_numbers(job))
+            deadline = time.monotonic() + LATE_BATCHES_S
+            for number in _late_numbers(build.steps)[: build.batches]:
+                if build.batches is None and time.monotonic() > deadline:
+                    break
+                late.append(number)
+                batch_like(job.batch(number))
         calls = [(job.step, job.batch), *((each.evaluate, each.batches[0]) for each in job.evaluations.values())]
         calls += [(job.evaluate, job.eval_batch)] if job.evaluate and job.eval_batch else []
         return jax.tree.leaves([state, *(jax.jit(function)(state, batch_like(make(0))) for function, make in calls)])
 
-    return make_jaxpr(everything, [], mesh, "the job").jaxpr, arrays
+    return make_jaxpr(everything, [], mesh, "the job").jaxpr, arrays, late
+
+
+def _late_numbers(steps: int) -> list[int]:
+    return sorted({min(2**power, steps - 1) for power in range(2, steps.bit_length() + 1)} - set(range(_FIRST_BATCHES)))
 
 
 def _outline(jaxpr: Any, arrays: list[Any]) -> Outline:
@@ -106,18 +120,23 @@ def _outline(jaxpr: Any, arrays: list[Any]) -> Outline:
     return Outline(hashlib.sha256(text.encode()).hexdigest(), [np.array(each[2]).tobytes() for each in samples])
 
 
-def _start_afresh(settings: JaxSettings) -> None:
-    """Takes away what a fork has of its caller, other than the state of its libraries."""
+def _start_alike(build: Build, spec: load.JobSpec, settings: JaxSettings) -> None:
+    """Has a fork and a fresh process differ only in what the caller has done to its modules and its libraries."""
     set_jax_settings(settings | {"jax_platforms": "cpu"})
     for name in ("devices", "local_devices", "device_count", "local_device_count"):
         setattr(jax, name, partial(_on_the_host, getattr(jax, name)))
     jax.default_backend = lambda: "cpu"
-    for name, namespace in loaded_namespaces().items():
-        if name != "__main__" and isinstance(file := namespace.get("__file__"), str) and is_users_code(name, file):
-            del sys.modules[name]
-    load.forget_files()
     if torch := sys.modules.get("torch"):  # A fork lacks the threads of its pool.
         torch.set_num_threads(1)
+    jax.clear_caches()
+    sys.path[:] = [os.path.dirname(os.path.realpath(spec.path)), *in_caller.search_path_for(spec.path)]
+    for name in in_caller.namesakes(spec.path):  # These are another job's.
+        del sys.modules[name]
+    with as_target(spec.accelerator):  # The arrays that these make are values in the caller, and so must be here.
+        for name in build.shared:
+            importlib.import_module(name)
+        if build.has_job_module:
+            load.import_job(spec.path)
     random.seed(_SEED)
     # It has no `seed_seq` once the caller has seeded it, which is a setting.
     if np.random.get_bit_generator().seed_seq is not None:  # type: ignore[attr-defined]

@@ -1,10 +1,10 @@
-"""Refuses a call with a job file if the job depends on something that the caller has told a library.
+"""Refuses a call with a job file if the caller's own process would build another job from that file.
 
-    flags.FLAGS.rate = 0.05
-    meshcut.train("job.py", ...)        # job.py runs in a fresh process, where the flag is 0.01
+    config.RATE = 0.05                  # or flags.FLAGS.rate, a binding of Gin's, a seed
+    meshcut.train("job.py", ...)        # job.py runs in a fresh process, where the rate is 0.01
 
-A library may keep a setting anywhere, and its other globals differ between any two processes. So the effect is compared
-instead: a fork of the caller and a fresh process each build the job, and trace it (see job_outline.py).
+A setting may be kept anywhere, and other values differ between any two processes. So the outcome is compared: a fork of
+the caller and a fresh process each build the job, and trace it (see job_outline.py).
 """
 
 import contextlib
@@ -15,11 +15,10 @@ import signal
 import sys
 import time
 import warnings
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
-from meshcut.api.outlines import Outline
+from meshcut.api.outlines import Build, Outline
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.child import Child, Surroundings
 from meshcut.runtime.os import orphans
@@ -33,43 +32,58 @@ _inherited: list[object] = []
 """Keeps all of the caller's objects alive in its fork, since freeing one could delete or flush the caller's files."""
 
 
-def refuse_unseen_settings(build: bytes, surroundings: Surroundings, unsteady: Sequence[str]) -> None:
-    """Raises BadInput if the job is another one here than in a fresh process. If either fails, nothing is known.
+def refuse_another_job(build: Build, surroundings: Surroundings) -> None:
+    """Raises BadInput if the job is another one here than in a fresh process.
 
-    `build` is a pickle of the arguments of `load_job`. `unsteady` names the globals that differ at every import.
+    If the two cannot be compared, it raises only for a caller that has imported some of the job's own files.
     """
+    is_alike = _compare(build, surroundings)
+    imported = ", ".join([*["the job's file"] * build.has_job_module, *build.shared])
+    advice = (
+        "A job file runs in a fresh process, exactly as `meshcut train` runs it.\nGive such values in `settings`, or "
+        "build the job here and pass the meshcut.Job."
+    )
+    if is_alike is False:
+        assigned = f", or has assigned to or kept from an older text of {imported}" * bool(imported)
+        raise BadInput(
+            "The job depends on something that this process has told a library, such as a flag, a default or a seed"
+            f"{assigned}. {advice}{' After an edit, use importlib.reload.' * bool(imported)}"
+        )
+    if is_alike is None and imported:
+        raise BadInput(
+            f"This process has imported {imported}, and whether it has changed a value there cannot be told: the job "
+            f"is random in each process, or cannot be built in a fork. {advice}"
+        )
+
+
+def _compare(build: Build, surroundings: Surroundings) -> bool | None:
+    """Returns whether a fork builds the job that a fresh process does, or None if that is not known."""
     # JAX cannot compile in a fork once it has started its threads. Inside a trace, it does not need to.
     bridge = sys.modules.get("jax._src.xla_bridge")
-    outline = partial(_outline_here, build, surroundings, bool(bridge and bridge.backends_are_initialized()))
+    builds_in_trace = bool(bridge and bridge.backends_are_initialized())
 
     def ask(child: Child, guide: Outline | None = None) -> Outline | None:
         with contextlib.closing(child), contextlib.suppress(MeshcutError):
-            return child.call(partial(outline, guide))
+            return child.call(partial(_outline_here, build, surroundings, builds_in_trace, guide))
         return None
 
     with contextlib.ExitStack() as stack:
         try:
             fork = stack.enter_context(contextlib.closing(Child(surroundings, is_fork=True)))
         except (OSError, AssertionError):  # There is no memory for it, or this is a daemon of `multiprocessing`.
-            return
-        starting = stack.enter_context(contextlib.closing(Child(surroundings)))
-        if not (fresh := ask(starting)) or not (own := ask(fork, fresh)) or own.is_like(fresh):
-            return
-    if all(fresh.is_like(ask(Child(surroundings))) for _ in range(CONFIRMATIONS)):
-        raise BadInput(
-            "The job depends on something that this process has told a library, such as a flag, a default or a seed. "
-            "A job file runs in a fresh process, and would not see that.\nMake the setting in the job's file, from "
-            "`settings`, or build the job here and pass the meshcut.Job."
-        )
-    if unsteady:
-        raise BadInput(
-            f"Each import gives {', '.join(unsteady)} another value, and gives another job. A job file runs in a fresh "
-            "process, and would not have this process's.\nSeed it, give it in `settings`, or pass a meshcut.Job."
-        )
+            return None
+        if not (fresh := ask(stack.enter_context(contextlib.closing(Child(surroundings))))):
+            return None
+        build = build._replace(batches=fresh.batches)
+        if not (own := ask(fork, fresh)):
+            return None
+    if own.is_like(fresh):
+        return True
+    return False if all(fresh.is_like(ask(Child(surroundings))) for _ in range(CONFIRMATIONS)) else None
 
 
 def _outline_here(
-    build: bytes, surroundings: Surroundings, builds_in_trace: bool, guide: Outline | None
+    build: Build, surroundings: Surroundings, builds_in_trace: bool, guide: Outline | None
 ) -> Outline | None:
     """Runs in the child. A thread of its own leaves out the blocks that the caller is in, such as `torch.no_grad`."""
 

@@ -21,6 +21,7 @@ from meshcut import __version__, storage
 from meshcut.cli.flag_groups import set_parameters
 from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError, naming_other_encodings
 from meshcut.logs import show_logs
+from meshcut.project.mirror import as_shown
 from meshcut.rpc import trust
 from meshcut.runtime.os import orphans
 from meshcut.runtime.os.processes import open_standard_streams
@@ -122,7 +123,7 @@ def run_command() -> None:
         with naming_other_encodings():
             app()
     except MeshcutError as error:
-        print(error, file=sys.stderr)
+        print(as_shown(str(error)), file=sys.stderr)
         if isinstance(error, DoesNotFit) and "--json" in sys.argv:
             print(json.dumps({"fits": False}))
         sys.exit(error.exit_code)

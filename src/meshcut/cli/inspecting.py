@@ -18,7 +18,7 @@ from meshcut.cli import agent as machines
 from meshcut.cli import options as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
-from meshcut.job.frozen import keeping_source
+from meshcut.project.command import copy_for_good
 from meshcut.report.planning_progress import planning_progress
 from meshcut.rpc import Address
 from meshcut.runtime.launch.inspecting.evaluating import evaluate
@@ -63,8 +63,8 @@ def eval(
     as_json: flags.JsonOption = False,
 ) -> None:
     """Run the job's evaluations on a commit, or on the weights of --init-from. Flags default to the run's."""
-    with keeping_source():  # With --devices, this builds the job.
-        mesh = given.mesh_sizes() if given.mesh or given.devices else None
+    copy_for_good(str(given.job))
+    mesh = given.mesh_sizes() if given.mesh or given.devices else None
     choices = choices_for(given.option_fields(), given.engine_name(), mesh, given.weights())
     with planning_progress(partial(print, file=sys.stderr)):
         result = evaluate(where.subject(given.job, run_dir, given.settings, choices), step, show)
@@ -94,6 +94,7 @@ def replay(
     as_json: flags.JsonOption = False,
 ) -> None:
     """Run a step again from the commit before it, compare the bits, and trace a NaN to the line that made it."""
+    copy_for_good(str(job))
     subject = where.subject(job, run_dir, settings, choices_for(option_fields({"memory": memory})))
     with planning_progress(partial(print, file=sys.stderr)):
         result = replay_here(subject, step, save or (), out, show)

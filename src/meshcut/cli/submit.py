@@ -6,7 +6,6 @@ import os
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -28,20 +27,19 @@ from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.deploy.variables import forwarded, is_local_path, public
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.hardware import find_target
-from meshcut.job.submitted import SubmittedCode
+from meshcut.project.packing import pack
+from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Secret
 from meshcut.runtime.launch.result import TrainResult, describe_result
-from meshcut.runtime.os.processes import MemoryFile, process_age_s
+from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.sharding import Mesh
-from meshcut.storage import BUCKET_CLIENT_BYTES, Medium, bucket_url, locate, medium_of, refuse_if_on_hosts
+from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate, refuse_if_on_hosts
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
 
 CPUS_PER_GPU = 4
 """The cores for a GPU's worker, which compiles its program and saves its snapshots."""
-CLOCK_TICKS_S = 0.02
-"""The kernel rounds the start of a process down by less than this."""
 
 _SLURM, _SSH, _KUBERNETES = "Slurm", "SSH", "Kubernetes"
 _SET_BY_LAUNCHER = "{launcher} decides where the job runs. Leave it out."
@@ -128,7 +126,7 @@ class SubmitFlags:
         return any(argument.partition("=")[0] == flag for argument in self.arguments)
 
     def __post_init__(self) -> None:
-        self.run_dir, self.code = locate(self.run_dir), _code_at_start(self.arguments)
+        self.run_dir = locate(self.run_dir)
         for flag in filter(self.has, _REFUSED):
             raise BadInput(f"`meshcut submit` does not take {flag}. {_REFUSED[flag].format(launcher=self.launcher)}")
         if (step := flag_value(self.arguments, "--from-step")) and step != flag_value(self.arguments, "--steps"):
@@ -140,20 +138,14 @@ class SubmitFlags:
             if getattr(self, name) and self.launcher not in launchers:
                 flag, others = name.replace("_", "-"), " or ".join(launchers)
                 raise BadInput(f"--{flag} is for {others}, and this job is for {self.launcher}. Leave it out.")
+        self.code = _copy_at_start(self.arguments)
 
 
-def _code_at_start(arguments: Sequence[str]) -> SubmittedCode:
-    """Reads the job's file at once. Its modules are known only once it runs, and must not be edited before that."""
-    files = [os.path.abspath(word) for word in arguments if word.endswith(".py") and os.access(word, os.R_OK)]
-    texts = {file: Path(file).read_bytes() for file in files if os.path.isfile(file)}
-    on_path = filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))
-    folders = (*(os.path.dirname(os.path.realpath(file)) for file in texts), *map(os.path.abspath, on_path))
-    # A file server has a clock of its own, so a file that was written just before the command could seem newer.
-    age_s = 0.0 if Medium.UNKNOWN in map(medium_of, folders) else process_age_s() - CLOCK_TICKS_S
-    code = SubmittedCode(texts, time.time() - age_s, folders)  # In this order, a pause can only make the start later.
-    for file in texts:
-        code.refuse_if_edited(file)
-    return code
+def _copy_at_start(arguments: Sequence[str]) -> SubmittedCode:
+    """Copies the project at once, since hosts may take a minute to answer. Otherwise the trial does that."""
+    if arguments and not arguments[0].startswith("-"):
+        return SubmittedCode.of(pack(arguments[0]))
+    return SubmittedCode()
 
 
 @with_flag_group(SubmitFlags)
@@ -189,7 +181,7 @@ def _on_hosts(flags: SubmitFlags) -> None:
         _show(launch.describe(run, hosts, variables), figures, flags)
         return
     wishes = launch.Wishes(
-        *(hosts, flags.run_dir, flags.arguments, flags.code.texts, variables, public(variables, flags.env or ())),
+        *(hosts, flags.run_dir, flags.arguments, variables, public(variables, flags.env or ())),
         *(flags.secret_file, flags.labs_etcd, flags.failure_domain, flags.warning),
     )
     hosted = launch.Launch(wishes)
@@ -296,5 +288,4 @@ def _plan(
         failure_domain=flags.failure_domain,
         code=planned.code,
     )
-    del figures["sources"]
     return run, figures

@@ -20,7 +20,8 @@ from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
 from meshcut.deploy.mandate import Mandate
 from meshcut.errors import BadInput
-from meshcut.job.frozen import keeping_source
+from meshcut.project.command import copy_for_good
+from meshcut.project.submitted import submitted_code
 from meshcut.report.monitor import Monitor
 from meshcut.report.planning_progress import planning_progress
 from meshcut.report.run_metrics import RunMetrics
@@ -135,9 +136,11 @@ def train(
     ] = None,
 ) -> None:
     """Train until --steps is committed, recovering from failures. Run it again to resume."""
-    started_at, mandate = time.time() - process_age_s(), Mandate.take(str(given.job))
-    with keeping_source():  # With --devices, this builds the job.
-        mesh = given.mesh_sizes()
+    started_at, mandate = time.time() - process_age_s(), Mandate.take()
+    if submitted := submitted_code().unpacked():  # This machine may have the file elsewhere, or not at all.
+        given = dataclasses.replace(given, job=Path(submitted.job_file))
+    copy_for_good(str(given.job), submitted)
+    mesh = given.mesh_sizes()
     training = runtime.Training(
         job=given.job,
         mesh=mesh,
@@ -167,7 +170,6 @@ def train(
         shrink_after_s=_if_given(shrink_after),
         meshes_from=meshes_from,
         vet_code=mandate.vet_code,
-        note_built=mandate.note_built,
         longest_operation_s=_if_given(longest_operation),
     )
     machine = machine or socket.gethostname()
@@ -194,11 +196,10 @@ def train(
     if dry_run:
         training = mandate.for_trial(training, cluster)
         say = partial(print, file=sys.stderr if as_json else sys.stdout)
-        bundle, sources = runtime.preview(
+        bundle = runtime.preview(
             training, cluster, say, given.workers_per_machine if mandate.code_path else None
         )
-        figures = bundle.figures | {"sources": sources}
-        print(json.dumps(figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
+        print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
     training = mandate.for_run(training, cluster)
     run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)

@@ -23,10 +23,8 @@ from meshcut.checkpoint.log.files import FileLog
 from meshcut.checkpoint.records import Parent
 from meshcut.deploy.roles import Progress, make_run_directory, say
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job.configuration import Configuration
-from meshcut.job.frozen import JobCode
-from meshcut.job.own_writes import TIME
-from meshcut.job.submitted import SubmittedCode, digest_of, submitted_code
+from meshcut.project.code import JobCode
+from meshcut.project.submitted import SubmittedCode, submitted_code
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.launch.beginning import find_beginning
 from meshcut.runtime.launch.request import Cluster, Training
@@ -38,12 +36,10 @@ LOOK_EVERY_S = 1.0
 _PROGRESS_BYTES = 128
 _SUBMISSION_FILE = "submission"
 _PERMISSION_FILE = "allowed-at"
-_PARENT = "<parent>"
-"""The name of a fork's first commit among the digests of what was submitted."""
 
 
 class Planned(msgspec.Struct, frozen=True):
-    """What a trial has read, and what the run must therefore begin with."""
+    """What a trial has run, and what the run must therefore begin with."""
 
     code: SubmittedCode
     parent: Parent | None
@@ -66,20 +62,15 @@ class Mandate(msgspec.Struct):
     """Where the command keeps its `Progress`, which so outlives a command that is killed."""
     parent: Parent | None = None
     progress: Progress = msgspec.field(default_factory=Progress)
-    configuration: Configuration | None = None
-    """Only the command itself has this, and only if a launcher has started it."""
 
     def offer(self) -> dict[str, str]:
         """Returns the variable that gives it to a command."""
         return {MANDATE_VARIABLE: msgspec.json.encode(self).decode()}
 
     @staticmethod
-    def take(job_file: str) -> "Mandate":
+    def take() -> "Mandate":
         """Returns this command's. The commands that the job may start do not get it."""
-        mandate = msgspec.json.decode(os.environ.pop(MANDATE_VARIABLE, "{}"), type=Mandate)
-        if mandate.code_path or TIME in submitted_code().digests:
-            mandate.configuration = Configuration(job_file)
-        return mandate
+        return msgspec.json.decode(os.environ.pop(MANDATE_VARIABLE, "{}"), type=Mandate)
 
     def for_trial(self, training: Training, cluster: Cluster) -> Training:
         """Fixes the commit at which a new fork begins, since its parent may go on while the job waits."""
@@ -95,7 +86,7 @@ class Mandate(msgspec.Struct):
         storage = cluster.storage(training.run_dir)
         with storage.awaited(say) if bucket_url(storage.run_dir) else contextlib.nullcontext():
             self.await_run(storage)
-            if (planned := submitted_code().digests.get(_PARENT)) and training.origin:
+            if (planned := submitted_code().parent) and training.origin:
                 parent = _parent_of_new_fork(training, cluster)
                 if parent and _name_of(parent) != planned:
                     raise BadInput(f"{parent.run_dir} no longer has the commit at which this fork was submitted.")
@@ -145,35 +136,12 @@ class Mandate(msgspec.Struct):
             if self.is_marked and storage.read_file(_SUBMISSION_FILE).decode() != self.submission:
                 raise MeshcutError(f"{storage.run_dir} has been submitted again since, so this submission leaves it.")
 
-    def note_built(self, name: str, part: object, step: int) -> None:
-        """Keeps what `vet_code` needs in order to tell whether this is the job that was submitted."""
-        if self.configuration:
-            self.configuration.note(name, part, step)
-
     def vet_code(self, code: JobCode) -> JobCode:
-        """Refuses other code than was submitted. A trial hands the launcher the very texts that it has run."""
-        files, submitted = {"": code.job_file, **code.modules}, submitted_code()
-        digests = {name: digest_of(file.text) for name, file in files.items()}
-        for name in (name for name, digest in digests.items() if submitted.digests.get(name, digest) != digest):
-            raise BadInput(f"This machine has another {files[name].path} than was submitted. Give it the same code.")
-        digests |= self._vet_configuration(code)
+        """Has a trial hand its launcher the very copy that it has run."""
         if self.code_path:
-            digests |= {_PARENT: _name_of(self.parent)} if self.parent else {}
-            planned = replace(submitted, texts=code.texts, digests=digests, checksums=code.checksums)
+            planned = SubmittedCode.of(code, _name_of(self.parent) if self.parent else "")
             Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent)))
         return code
-
-    def _vet_configuration(self, code: JobCode) -> dict[str, str]:
-        """Returns the digests of the job's configuration files, or refuses one that has changed."""
-        if not self.configuration:
-            return {}
-        digests = self.configuration.digests(code.texts)
-        if not self.code_path and (change := self.configuration.find_change(submitted_code().digests)):
-            raise BadInput(
-                f"{change[0]}, which configures the job, has been {change[1]} since the run was submitted, or differs "
-                "on this machine. Submit the run again, with a file of its own or with its values in --set."
-            )
-        return digests
 
     def observe(self, event: dict[str, Any]) -> None:
         """Notes a step or a commit that the command reports."""

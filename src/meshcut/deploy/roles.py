@@ -25,8 +25,8 @@ from typing import IO
 import msgspec
 
 from meshcut.errors import BadInput
-from meshcut.job.submitted import SubmittedCode
 from meshcut.permissions import make_own_directory
+from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Address
 from meshcut.runtime.launch.result import TrainResult
 from meshcut.storage import bucket_url
@@ -96,7 +96,7 @@ class Submission:
     failure_domain: str | None = None
     """How each machine's failure domain is found: a word that its shell expands, or a label of Kubernetes' nodes."""
     code: SubmittedCode = field(default_factory=SubmittedCode, repr=False)
-    """The texts that were planned."""
+    """The copy of the project that was planned."""
     run_id: str = ""
     """The run that its machines are to continue, once that is known."""
 

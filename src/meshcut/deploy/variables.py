@@ -8,7 +8,7 @@ import re
 from collections.abc import Mapping, Sequence
 
 from meshcut.errors import BadInput
-from meshcut.job.submitted import SOURCES_VARIABLE
+from meshcut.project.submitted import SOURCES_VARIABLE
 from meshcut.storage import STORE_VARIABLES
 
 SETTINGS = ("MESHCUT_", "JAX_", "NCCL_")

@@ -14,6 +14,7 @@ from jax.extend.source_info_util import new_name_stack
 
 from meshcut.ir.graph import Frame, Phase, Source
 from meshcut.own_code import is_model_file
+from meshcut.project.mirror import as_shown
 
 _TRANSPOSE = new_name_stack().transform("transpose").stack[0]
 """The entry that JAX's transposition leaves in the name stack of each equation that it makes."""
@@ -50,7 +51,7 @@ def model_frames(traceback: Any) -> tuple[Frame, ...]:
     frames: list[Frame] = []
     for code, offset in zip(*traceback.raw_frames(), strict=True):
         if is_model_file(code.co_filename):
-            frames.append(Frame(code.co_filename, _line(code, offset), code.co_qualname))
+            frames.append(Frame(as_shown(code.co_filename), _line(code, offset), code.co_qualname))
         elif frames and code.co_filename.startswith(_CALLERS):
             break
     return tuple(frames[::-1])

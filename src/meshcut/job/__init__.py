@@ -1,16 +1,10 @@
 """A job is the user's model, data and step. This package defines it and loads it, and needs none of the compiler.
 
 definition.py         defines a job, and the names of its leaves
-load.py               runs a job file, and calls its `build`
-frozen.py             keeps the source that was run, so that editing the files cannot change a run in progress
-served.py             gives that source to other readers and processes
-configuration.py      finds a file that has changed a submitted job, with caches.py and held_values.py
-own_writes.py         remembers which of those files the job has written itself
-file_kinds.py         tells settings from data and its indexes
+load.py               runs a job file, and calls its `build`; in_caller.py imports it into the user's own process
 guarded_imports.py    keeps a stranger's modules from the job, and guarded_reads.py a stranger's files
 child.py              gives a job file a fresh process, when it is named from Python
 jax_settings.py       passes the caller's settings of JAX on to that process and to batch loaders
-assignments.py        refuses such a call if the caller has assigned to one of the job's modules
 hashing.py            hashes batches, and hashes.py defines what a commit records of those hashes
 first_batches.py      finds ragged rows and changing shapes before anything is compiled
 going_on.py           works out the cursor with which a command goes on from a commit

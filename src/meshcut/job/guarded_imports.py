@@ -19,6 +19,7 @@ from types import ModuleType
 from typing import Any, NoReturn
 
 from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers, is_public
+from meshcut.project.entering import copy_of, original_of
 
 logger = logging.getLogger(__name__)
 
@@ -39,13 +40,14 @@ def guard_imports(job_file: str) -> None:
     """
     _GuardedFinder.trusts_colleagues = not exposure(job_file)
     _install_hook()
-    sys.path_importer_cache.pop(str(Path(job_file).resolve().parent), None)  # An earlier look may have left Python's.
+    # An earlier look may have left Python's own finder.
+    sys.path_importer_cache.pop(str(Path(copy_of(job_file)).resolve().parent), None)
 
 
 def is_in_chosen_folder(path: str) -> bool:
     """Returns whether a file is in a folder from which the user runs code, with no public directory in between."""
     chosen = _chosen or set(map(os.path.abspath, sys.path))
-    for folder in Path(os.path.abspath(path)).parents:
+    for folder in Path(original_of(path)).parents:
         if not folder.is_dir() or is_public(folder):
             return False
         if str(folder) in chosen:
@@ -56,15 +58,15 @@ def is_in_chosen_folder(path: str) -> bool:
 @functools.cache
 def _install_hook() -> None:
     for entry in sys.path:
-        if os.path.isdir(folder := os.path.abspath(entry)) and is_public(Path(folder)):
+        if os.path.isdir(folder := original_of(entry)) and is_public(Path(folder)):
             for name in (entry, folder):
                 sys.path_importer_cache.pop(name, None)
         else:
             _chosen.add(folder)
 
     def finder_for(folder: str) -> Any:
-        entries = {os.path.abspath(entry) for entry in sys.path}
-        place = Path(os.path.abspath(folder))
+        entries = set(map(original_of, sys.path))
+        place = Path(original_of(folder))
         if next((str(each) for each in (place, *place.parents) if str(each) in entries), None) in _chosen:
             raise ImportError("Python's own finders serve this folder")
         if os.path.isfile(folder) and not _GuardedFinder.objection(folder):
@@ -73,10 +75,12 @@ def _install_hook() -> None:
         if archive and not _GuardedFinder.objection(str(archive)):
             with contextlib.suppress(ImportError):
                 return zipimport.zipimporter(folder)
-        return _GuardedFinder(folder, *_LOADERS)
+        return _GuardedFinder(copy_of(folder), *_LOADERS)
 
     def is_safe(entry: str) -> bool:
-        return os.path.abspath(entry) in _chosen or not (is_open_to_strangers(entry) or _GuardedFinder.objection(entry))
+        return original_of(entry) in _chosen or not (
+            is_open_to_strangers(original_of(entry)) or _GuardedFinder.objection(entry)
+        )
 
     def discover(cls: type, /, **query: Any) -> Any:
         if not query.get("context") and "path" not in query:
@@ -96,7 +100,7 @@ class _GuardedFinder(machinery.FileFinder):
     @classmethod
     def objection(cls, path: str) -> str | None:
         """Returns why nothing may be imported from a path, or None if it may."""
-        if not cls.trusts_colleagues and belongs_to_a_stranger(path):
+        if not cls.trusts_colleagues and any(map(belongs_to_a_stranger, (path, os.path.realpath(path)))):
             return f"it is another user's, and so could the job's folder be. To trust them, set {TRUSTED_VARIABLE}."
         return exposure(path)
 

@@ -16,6 +16,7 @@ from typing import Any
 from meshcut.errors import BadInput
 from meshcut.job.guarded_imports import is_in_chosen_folder
 from meshcut.permissions import TRUSTED_VARIABLE, is_trusted, refuse_if_exposed
+from meshcut.project.entering import original_of
 
 _refusals: dict[object, list[BadInput]] = {}
 """What has been refused during each open block."""
@@ -35,11 +36,6 @@ def guarding_reads() -> Iterator[None]:
         del _refusals[block]
     if refused:
         raise refused[0]
-
-
-def is_guarding() -> bool:
-    """Returns whether such a block is open, as it is whenever the job's code runs."""
-    return bool(_refusals)
 
 
 @functools.cache
@@ -90,7 +86,7 @@ def check_read(name: Any) -> None:
         found, path = os.stat(name), os.path.join(os.getcwd(), os.fsdecode(name))
         has_data = stat.S_ISFIFO(found.st_mode) or (stat.S_ISREG(found.st_mode) and found.st_size)
         if has_data and not _has_only_trusted_owners(path, found.st_uid):
-            refuse_if_exposed(path)
+            refuse_if_exposed(original_of(path))
     except (OSError, TypeError, ValueError):  # The call itself reports it.
         return
     except BadInput as refusal:

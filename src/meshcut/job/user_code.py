@@ -8,6 +8,8 @@ from meshcut.data.placing import making, own_block
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.guarded_reads import guarding_reads
 from meshcut.own_code import installed_path, is_model_file
+from meshcut.project import entering
+from meshcut.project.mirror import as_shown
 
 _MOST_LINES = 8
 """JAX's messages can run to pages, so only this many lines are kept."""
@@ -19,12 +21,15 @@ _MOST_FRAMES = 3
 def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.jit on one device.") -> Iterator[None]:
     """Raises any exception in the block again as BadInput, with the last frames of model code and the `remedy`.
 
-    `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through unchanged.
+    `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through.
+    The block runs in the project's copy, if this process has one, and messages name the originals.
     """
     try:
-        with making(own_block()), guarding_reads():  # This thread takes part in no other thread's batch.
+        # This thread takes part in no other thread's batch.
+        with making(own_block()), entering.inside(), guarding_reads():
             yield
-    except MeshcutError:
+    except MeshcutError as error:
+        error.args = tuple(as_shown(each) if isinstance(each, str) else each for each in error.args)
         raise
     except (Exception, SystemExit) as error:
         raise BadInput("\n".join(filter(None, [describe_error(error, doing), remedy]))) from error
@@ -38,7 +43,7 @@ def describe_error(error: BaseException, doing: str) -> str:
     # The text must fit in a message, and may quote a file's name that is not UTF-8.
     text = str(error).strip()[:_MOST_CHARACTERS].encode(errors="backslashreplace").decode()
     reason = text.splitlines()[:_MOST_LINES]
-    return "\n".join([f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places])
+    return as_shown("\n".join([f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places]))
 
 
 def describe_frames(stack: Iterable[traceback.FrameSummary]) -> list[str]:
@@ -47,6 +52,6 @@ def describe_frames(stack: Iterable[traceback.FrameSummary]) -> list[str]:
     own = [index for index, frame in enumerate(frames) if not installed_path(frame.filename)][-_MOST_FRAMES:]
     in_libraries = range(own[-1] + 1 if own else 0, len(frames))[-_MOST_FRAMES:]
     return [
-        f"  {installed_path(frame.filename) or frame.filename}:{frame.lineno}, in {frame.name}:  {frame.line}"
+        f"  {installed_path(frame.filename) or as_shown(frame.filename)}:{frame.lineno}, in {frame.name}:  {frame.line}"
         for frame in (frames[index] for index in (*own, *in_libraries))
     ]

@@ -11,6 +11,7 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.permissions import refuse_if_exposed
+from meshcut.project.entering import as_data, original_of
 from meshcut.storage import bucket_url, refuse_url
 from meshcut.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of, matches_folder
 from meshcut.tokens.kinds import require_one_kind
@@ -61,7 +62,8 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
 
 
 def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype[np.integer] | None) -> list[TokenFile]:
-    matches = [(text := os.fspath(pattern), _as_listed(matching_files(_completed(text)))) for pattern in patterns]
+    texts = [_original(os.fspath(pattern)) for pattern in patterns]
+    matches = [(text, _as_listed(matching_files(_completed(text)))) for text in texts]
     present = {path for _, named in matches for path in named}
     files: list[TokenFile] = []
     for pattern, named in matches:
@@ -73,6 +75,14 @@ def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype
         require_one_kind(pattern, described)
         files += described
     return files
+
+
+def _original(pattern: str) -> str:
+    """Tokens are data, so they are read where the user keeps them, and not from the project's copy."""
+    whole = as_data(pattern)
+    if whole == pattern or os.path.isabs(pattern) or os.path.lexists(_completed(whole)):
+        return whole
+    return os.path.join(glob.escape(original_of(".")), pattern)
 
 
 def matching_files(pattern: str) -> list[str]:

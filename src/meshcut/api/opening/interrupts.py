@@ -6,33 +6,6 @@ import signal
 import sys
 import threading
 from collections.abc import Iterator
-from types import FrameType
-
-
-@contextlib.contextmanager
-def deferring_ctrl_c() -> Iterator[None]:
-    """Delivers Ctrl-C after the block. A second one is delivered at once, since the block may be stuck."""
-    handler = signal.getsignal(signal.SIGINT)
-    if threading.current_thread() is not threading.main_thread() or not callable(handler):
-        yield
-        return
-    has_come = is_due = is_over = False
-
-    def take(number: int, frame: FrameType | None) -> None:
-        nonlocal has_come, is_due
-        is_due, has_come = is_over or not has_come, True
-        if not is_due:
-            handler(number, frame)
-
-    signal.signal(signal.SIGINT, take)
-    try:
-        yield
-    finally:
-        is_over = True
-        if signal.getsignal(signal.SIGINT) is take:
-            signal.signal(signal.SIGINT, handler)
-        if is_due:
-            handler(signal.SIGINT, None)
 
 
 @contextlib.contextmanager

@@ -15,9 +15,8 @@ import numpy as np
 
 from meshcut import runtime
 from meshcut.api.opening.functions import Functions, as_pytree, title_of
-from meshcut.api.opening.interrupts import deferring_ctrl_c, leaving_on_sigterm
+from meshcut.api.opening.interrupts import leaving_on_sigterm
 from meshcut.api.opening.jax_dialect import JaxDialect
-from meshcut.api.opening.job_files import as_this_process_sees_it, running_afresh
 from meshcut.api.training import Request
 from meshcut.backends.executable import Leaf
 from meshcut.data.reading import Reading
@@ -33,13 +32,13 @@ from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.input import unseen_errors
 from meshcut.runtime.input.loader import checked_arrays
-from meshcut.runtime.input.observing import Observing, taking_turns
 from meshcut.runtime.input.parcels import Answer
 from meshcut.runtime.launch.driven import DrivenRun
 from meshcut.runtime.protocol import caller
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.caller import HashedBatch
 from meshcut.runtime.telemetry.events import Observer
+from meshcut.stop_signals import deferring_ctrl_c
 from meshcut.storage import refuse_url
 
 _OWN_BATCH: Any = object()
@@ -65,8 +64,8 @@ def open(
             while run.steps_done < 1000:
                 run.step(score(run.call(generate, prompts)))
 
-    The arguments are those of `meshcut.train`. A job's file is run in this process, where your functions are traced.
-    `observers` are called on another thread. By default, only failures and waits are printed.
+    The arguments are those of `meshcut.train`. A job's file is imported into this process, once, as Python imports any.
+    `observers` are called on your thread, inside the run's methods. By default, only failures and waits are printed.
     """
     refuse_url(tensorboard or "")
     if "trace" in options:
@@ -77,12 +76,9 @@ def open(
     with contextlib.ExitStack() as stack:
         monitor = stack.enter_context(Monitor(figures, False, tensorboard, metrics_port, wandb))
         request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
-        with running_afresh(job, stack):
-            training = as_this_process_sees_it(request.training(monitor.say))
-            with taking_turns(turns := Observing()):
-                told = [Notices(figures)] if observers is None else [turns.observer()(each) for each in observers]
-                driven = DrivenRun(training, cluster, [monitor, *told])
-        return Run(driven, training, turns, stack.pop_all())
+        training = request.training(monitor.say, is_imported=True)
+        own: list[Observer] = [monitor, Notices(figures)] if observers is None else [monitor]
+        return Run(DrivenRun(training, cluster, own, observers or ()), training, stack.pop_all())
 
 
 class Run:
@@ -92,12 +88,10 @@ class Run:
     a second Ctrl-C interrupts the job's `batch`.
     """
 
-    def __init__(
-        self, driven: DrivenRun, training: runtime.Training, turns: Observing, stack: contextlib.ExitStack
-    ) -> None:
+    def __init__(self, driven: DrivenRun, training: runtime.Training, stack: contextlib.ExitStack) -> None:
         self.result: runtime.TrainResult | None = None
         """Once the run is closed, its last commit, its digest and its figures."""
-        self._driven, self._observing, self._stack, self._pid = driven, turns, stack, os.getpid()
+        self._driven, self._stack, self._pid = driven, stack, os.getpid()
         self._turn, self._is_open, self._is_settled = threading.RLock(), True, True
         assert driven.prepared.for_caller
         self._job, compiled = driven.prepared.for_caller
@@ -108,9 +102,7 @@ class Run:
         self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
         self._program = ""
         self._owed: caller.Step | None = None
-        self._has_loaders = bool(training.job_file)
-        """A job that has no file makes its batches here, on the thread that asks for the step."""
-        self._checked_job = self._job if self._has_loaders else with_checked_batches(self._job)
+        self._checked_job = with_checked_batches(self._job)
         atexit.register(self._close_after)
         stack.callback(atexit.unregister, self._close_after)
 
@@ -145,8 +137,6 @@ class Run:
             if batch is not _OWN_BATCH:
                 arrays = self._arrays_of(self._dialect.batch(batch, step))
                 answer = self._ask(caller.Step(arrays, sum(array.nbytes for array in arrays)))
-            elif self._has_loaders:
-                answer = self._ask(caller.Step(None))
             else:
                 answer = self._take_own_step(step)
             return as_pytree(self._metric_shapes, answer.arrays)
@@ -200,6 +190,8 @@ class Run:
                 print(f"meshcut: {failure}", file=sys.stderr)
 
     def _close(self, is_patient: bool) -> None:
+        if self._driven.is_in_observer:
+            raise BadInput("An observer cannot close the run, since a method has called it. Do that in your loop.")
         if os.getpid() != self._pid:
             return  # A forked child has a copy of this object, but the workers are its parent's.
         with self._turn, self._stack:
@@ -212,7 +204,7 @@ class Run:
         if os.getpid() != self._pid:
             raise BadInput("This run was opened by another process. Use it only there.")
         if self._driven.is_in_observer:
-            raise BadInput("An observer cannot use the run, which may be waiting for it. Do that in your loop.")
+            raise BadInput("An observer cannot use the run, since a method has called it. Do that in your loop.")
         with self._turn, on_host():
             if not self._is_open:
                 raise BadInput("This run is closed. Open it again to go on from its latest commit.")
@@ -242,7 +234,7 @@ class Run:
         """Makes the job's own batch on this thread, whose settings and locks it may need, and takes its step."""
         unseen_errors.raise_those_before(self._job.batch, step + 1)
         with deferring_ctrl_c():
-            self._owed = self._observing.for_a_loop(functools.partial(self._make_step, step))
+            self._owed = self._make_step(step)
             self._is_settled = False
         request, self._owed = self._owed, None
         return self._ask(request)

@@ -9,8 +9,11 @@ from pathlib import Path
 import yaml
 
 from meshcut.deploy.kubernetes.manifests import SECRET_FILE, Manifest, Workload
+from meshcut.deploy.kubernetes.pod import PROJECT_KEY
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.permissions import make_own_directory, write_own_file
 from meshcut.rpc import Secret
+from meshcut.storage import cache_folder
 
 
 def job_of(workload: Workload, patch: Path | None) -> Manifest:
@@ -25,7 +28,7 @@ def job_of(workload: Workload, patch: Path | None) -> Manifest:
 def describe(workload: Workload, job: Manifest) -> str:
     """Returns the manifests as YAML. In place of the Secret it has a comment that says how to make one."""
     keys = "".join(f' --from-file={name}=<(printf %s "${name}")' for name in workload.private_names)
-    keys += "".join(f" --from-file={key}=<(gzip < {shlex.quote(file)})" for key, file in workload.sources.items())
+    keys += f" --from-file={PROJECT_KEY}=<(gzip < {shlex.quote(_kept_for_secret(workload))})"
     namespace = f" --namespace {workload.namespace}" if workload.namespace else ""
     creation = ""
     if workload.may_be_unmounted:
@@ -36,6 +39,13 @@ def describe(workload: Workload, job: Manifest) -> str:
         f"--from-file={SECRET_FILE.name}=<(openssl rand -hex 32){keys}\n"
         f"{creation}{yaml.safe_dump_all([workload.service(), job], sort_keys=False)}"
     )
+
+
+def _kept_for_secret(workload: Workload) -> str:
+    """Returns a file in the user's cache that holds the project's copy. Each run has one, which a dry run replaces."""
+    make_own_directory(folder := cache_folder("kubernetes"), 0o700)
+    write_own_file(folder / workload.name, workload.project)
+    return str(folder / workload.name)
 
 
 def submit(workload: Workload, job: Manifest, secret: Secret) -> None:

@@ -15,6 +15,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
+
 from meshcut.deploy.kubernetes import pod
 from meshcut.deploy.roles import Submission, coordinators_for, job_name
 from meshcut.deploy.variables import public
@@ -105,12 +107,9 @@ class Workload:
         return self.uses_nodes_directory or self.nodes_volume is not None
 
     @functools.cached_property
-    def sources(self) -> dict[str, str]:
-        """The job's files whose texts are in the Secret, by their keys. Those of the image are, if there is room."""
-        files = list(self.run.code.texts)
-        if sum(len(gzip.compress(text)) for text in self.run.code.texts.values()) > MOST_SOURCE_BYTES:
-            files = list(filter(self._is_shared, files))
-        return {pod.source_key(number): file for number, file in enumerate(files)}
+    def project(self) -> bytes:
+        """The project's copy. A pod takes the files for which it has no room from its image, if they are the same."""
+        return msgspec.msgpack.encode(self.run.code.within(MOST_SOURCE_BYTES))
 
     def service(self) -> Manifest:
         """Returns the Service. Pods must find each other before any is ready."""
@@ -120,7 +119,7 @@ class Workload:
     def secret(self, secret: Secret) -> Manifest:
         """Returns the Secret, which must never be printed."""
         values = {name: os.fsencode(self.variables[name]) for name in self.private_names}
-        values |= {SECRET_FILE.name: secret.key} | self._source_texts()
+        values |= {SECRET_FILE.name: secret.key, pod.PROJECT_KEY: gzip.compress(self.project)}
         data = {name: base64.b64encode(value).decode() for name, value in values.items()}
         return {"apiVersion": "v1", "kind": "Secret", "metadata": self._metadata(), "data": data}
 
@@ -152,20 +151,6 @@ class Workload:
     def _is_shared(self, path: str) -> bool:
         return any(Path(path).is_relative_to(volume.path) for volume in self._shared())
 
-    def _in_pod(self, path: str) -> str:
-        """The image has the working directory's files under its own."""
-        is_in_image = not self._is_shared(path) and Path(path).is_relative_to(os.getcwd())
-        return os.path.relpath(path) if is_in_image else path
-
-    def _source_texts(self) -> dict[str, bytes]:
-        texts = {key: gzip.compress(self.run.code.texts[file]) for key, file in self.sources.items()}
-        if (size := sum(map(len, texts.values()))) > MOST_SOURCE_BYTES:
-            raise BadInput(
-                f"The job's code on its volumes takes {size:,} bytes when compressed, and a Secret has room for "
-                f"{MOST_SOURCE_BYTES:,}. Put the larger modules in the image."
-            )
-        return texts
-
     def _labels(self) -> dict[str, str]:
         return {"app.kubernetes.io/name": "meshcut", "app.kubernetes.io/instance": self.name}
 
@@ -182,7 +167,7 @@ class Workload:
         gpus = run.workers_per_machine * run.uses_gpus
         shared_bytes = SHARED_MEMORY_BYTES * max(gpus, 1)
         shared = self._shared()
-        items = [{"key": key, "path": key} for key in (SECRET_FILE.name, *self.sources)]
+        items = [{"key": key, "path": key} for key in (SECRET_FILE.name, pod.PROJECT_KEY)]
         secret = {"secretName": self.name, "defaultMode": 0o440, "items": items}
         mounts: list[tuple[str, str, Manifest]] = [
             ("secret", str(SECRET_FILE.parent), {"secret": secret}),
@@ -230,9 +215,6 @@ class Workload:
         return [
             *("--workers", str(run.workers_per_machine), "--engine", run.engine, "--run-dir", str(run.run_dir)),
             *("--secret-file", str(SECRET_FILE), "--coordinators", ",".join(self._coordinators())),
-            *(f"--source={self._in_pod(file)}" for file in self.sources.values()),
-            *(f"--folder={self._in_pod(folder)}" for folder in run.code.folders),
-            *(f"--digest={name}={digest}" for name, digest in run.code.digests.items()),
             *("--run-id", run.run_id, "--submitted-at", str(run.code.time or 0)),
             *["--creates"] * (not run.run_id and not self.may_be_unmounted),
             *("--", *run.train_arguments),

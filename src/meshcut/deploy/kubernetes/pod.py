@@ -14,27 +14,26 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
+
 from meshcut import checkpoint
 from meshcut.deploy.kubernetes.image import check_image
 from meshcut.deploy.kubernetes.volume import await_run
 from meshcut.deploy.mandate import Mandate, create_run
 from meshcut.deploy.roles import MESHCUT, Report, Roles, is_listening, say, secret_in_memory
 from meshcut.errors import MeshcutError
-from meshcut.job.submitted import SubmittedCode
+from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Address
 from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
 
 RUN_FAILED = 70
 INDEX_VARIABLE = "JOB_COMPLETION_INDEX"
 ADDRESS_VARIABLE = "POD_IP"
+PROJECT_KEY = "source-0"
+"""The name under which the Secret has the compressed copy of the project."""
 NODE_VARIABLE = "NODE_NAME"
 PREDECESSOR_VARIABLES = {"FAILED_PODS": "failure-count", "EVICTED_PODS": "ignored-failure-count"}
 """The variables that hold Kubernetes' counts of the pods which have had this one's index before it."""
-
-
-def source_key(number: int) -> str:
-    """Returns the name under which the Secret has the compressed text of one of the `--source` files."""
-    return f"source-{number}"
 
 
 def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
@@ -46,10 +45,8 @@ def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
     command += ["--secret-file", secret_in_memory(args.secret_file.read_bytes())]
     if own is None:
         return subprocess.Popen([*MESHCUT, *command])
-    packed = {file: args.secret_file.with_name(source_key(number)) for number, file in enumerate(args.source)}
-    texts = {file: gzip.decompress(path.read_bytes()) for file, path in packed.items()}
-    digests = dict(each.rsplit("=", 1) for each in args.digest)
-    code = SubmittedCode(texts, args.submitted_at, tuple(args.folder), digests)
+    packed = gzip.decompress(args.secret_file.with_name(PROJECT_KEY).read_bytes())
+    code = msgspec.msgpack.decode(packed, type=SubmittedCode)
     submitted = code.offer() | Mandate(args.run_id, _mark(args)).offer()
     with open_listener(Address(host, Address.parse(own).port)) as listener:
         environment = os.environ | submitted | {LISTENER_VARIABLE: str(listener.fileno())}
@@ -115,9 +112,6 @@ def main() -> int:
     for flag, kind in {"--workers": int, "--run-dir": str, "--secret-file": Path, "--engine": str}.items():
         parser.add_argument(flag, type=kind, required=True)
     parser.add_argument("--coordinators", type=lambda text: text.split(","), required=True)
-    parser.add_argument("--source", action="append", default=[], help="a file that is read as it was submitted")
-    parser.add_argument("--folder", action="append", default=[], help="no other file there may have been edited since")
-    parser.add_argument("--digest", action="append", default=[], help="MODULE=HASH, wherever the pod finds that module")
     parser.add_argument("--submitted-at", type=float)
     parser.add_argument("--run-id", default="")
     parser.add_argument("--creates", action="store_true", help="the first pod 0 does `meshcut init` for the user")

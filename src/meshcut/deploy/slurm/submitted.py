@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from meshcut.checkpoint import LogUnavailable, Storage
 from meshcut.deploy.slurm.commands import MARK_VARIABLE
 from meshcut.errors import MeshcutError
-from meshcut.job.submitted import SubmittedCode
+from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Secret
 
 FILE_NAME = "submitted"

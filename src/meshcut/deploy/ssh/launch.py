@@ -60,8 +60,6 @@ class Wishes:
     run_dir: str
     arguments: Sequence[str] = ()
     """Those of `meshcut train`."""
-    files: Mapping[str, bytes] = dataclasses.field(default_factory=dict)
-    """The Python files among them."""
     variables: Mapping[str, str] = dataclasses.field(default_factory=dict, repr=False)
     settings: Mapping[str, str] = dataclasses.field(default_factory=dict)
     """Those of the variables that are no secret."""
@@ -77,7 +75,7 @@ class Launch:
     def __init__(self, wishes: Wishes) -> None:
         allow_many_files()
         self._wishes, run_dir, has_domains = wishes, wishes.run_dir, wishes.failure_domain is not None
-        self._survey = found = Survey.take(wishes.hosts, run_dir, list(wishes.files), wishes.failure_domain)
+        self._survey = found = Survey.take(wishes.hosts, run_dir, wishes.failure_domain)
         may_shrink = flag_value(wishes.arguments, "--min-workers") is not None
         if not (may_shrink and found.facts):
             refuse(iter(found.silent.items()))
@@ -93,7 +91,7 @@ class Launch:
         is_local = found.has_local_disks or (has_copies and len(self._hosts) == 1)
         self._true_domains = _failure_domains(found) if is_local else {}
         self._domains = _domains_to_declare(found, self._true_domains, has_domains)
-        refuse(found.lacks_to_start(wishes.files, (), has_domains))
+        refuse(found.lacks_to_start((), has_domains))
 
         self._earlier = earlier = HostedRun.read(run_dir)
         self._run_id, self._note = _identify(found, earlier), None
@@ -111,7 +109,7 @@ class Launch:
             if not sites.have_log_copies:
                 raise
             self._loss, members = str(problem), sites.afresh()
-        refuse(found.lacks_to_start(wishes.files, [member.host for member in members], has_domains))
+        refuse(found.lacks_to_start([member.host for member in members], has_domains))
         if wishes.labs_etcd:
             refuse_another_run(checkpoint.storage_of(run_dir, wishes.labs_etcd), self._run_id)
         elif earlier and not members and not runs_held(found.facts, run_dir):

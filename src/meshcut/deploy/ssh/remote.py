@@ -32,8 +32,8 @@ from meshcut.deploy.mandate import Mandate, only_submission, supersede
 from meshcut.deploy.roles import Report
 from meshcut.deploy.ssh.holdings import Holding, holding_of, set_member_aside, taken_etcd_ports
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.job.submitted import SubmittedCode
 from meshcut.permissions import make_own_directory
+from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.addresses import network_towards, open_listener
@@ -195,7 +195,7 @@ def _run(orders: Orders) -> Report:
     with _turn(orders, must_leave), tempfile.TemporaryFile() as output:
         is_coordinator, progress = orders.arguments[0] == "train", processes.MemoryFile("progress")
         if is_coordinator:
-            _await_paths([orders.directory, *list(orders.code.texts)[:1]], must_leave)
+            _await_paths([orders.directory], must_leave)
         if must_leave.is_set():
             return Report(was_stopped=True)
         orphans.adopt()
@@ -204,7 +204,7 @@ def _run(orders: Orders) -> Report:
         process = subprocess.Popen(
             [*roles.MESHCUT, *roles.with_own_domain(orders.arguments), *secret],
             cwd=orders.directory if os.path.isdir(orders.directory) else None,
-            env=os.environ | orders.variables | orders.code.offer() | (mandate.offer() if is_coordinator else {}),
+            env=os.environ | orders.variables | (orders.code.offer() | mandate.offer() if is_coordinator else {}),
             stdin=subprocess.DEVNULL,
             stdout=output if "--json" in orders.arguments else sys.stderr,
             preexec_fn=processes.die_with_parent,
@@ -232,7 +232,7 @@ def _in_place_of_taken(arguments: Sequence[str]) -> str:
 
 
 def _await_paths(paths: Sequence[str], must_leave: threading.Event) -> None:
-    """Waits for the working directory and the job's file, which may not be mounted yet. Others must not stand in."""
+    """Waits for the working directory, which may not be mounted yet. Another must not stand in."""
     for path in paths:
         if not os.path.exists(path):
             roles.say(f"waiting for {path}, which was there when the run was submitted.")

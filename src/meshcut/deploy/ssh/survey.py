@@ -13,7 +13,6 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -21,7 +20,7 @@ from msgspec.structs import replace
 from meshcut.deploy.roles import COORDINATORS, Submission
 from meshcut.deploy.ssh.holdings import Holding
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
-from meshcut.deploy.ssh.remote import Facts, Mark, Question, checksum_of
+from meshcut.deploy.ssh.remote import Facts, Mark, Question
 from meshcut.errors import BadInput
 from meshcut.runtime.os.addresses import is_loopback
 from meshcut.storage import HOW_TO_REHEARSE, Medium, bucket_url, is_rehearsal
@@ -132,10 +131,10 @@ class Survey:
     """Whether it also writes there as the same user, so that the hosts can use what it creates."""
 
     @staticmethod
-    def take(hosts: Sequence[Host], run_dir: str, files: Sequence[str], domain: str | None) -> "Survey":
-        """Asks the hosts. `files` are those of this machine that the coordinators need too."""
+    def take(hosts: Sequence[Host], run_dir: str, domain: str | None) -> "Survey":
+        """Asks the hosts."""
         if bucket_url(run_dir):
-            return Survey(run_dir, *ask(hosts, [os.getcwd(), *files]), {}, True, True)
+            return Survey(run_dir, *ask(hosts, [os.getcwd()]), {}, True, True)
         with contextlib.ExitStack() as stack:
             calls: dict[Host, Call] = {}
 
@@ -149,7 +148,7 @@ class Survey:
             silent = {host: why for host, why in answers.items() if isinstance(why, str)}
             marks = {host: paths[0] for host, paths in answers.items() if paths and host not in silent}
             awake = [host for host in hosts if host not in silent]
-            facts, lost = ask(awake, [os.getcwd(), *files, *marks.values()], [run_dir], domain)
+            facts, lost = ask(awake, [os.getcwd(), *marks.values()], [run_dir], domain)
             if not facts:
                 refuse(iter((silent | lost).items()))
             if (first := next(iter(facts))) not in marks:
@@ -195,7 +194,7 @@ class Survey:
         """Returns the facts, with these failure domains for hosts that have declared none."""
         return {host: replace(each, domain=each.domain or domains.get(host, "")) for host, each in self.facts.items()}
 
-    def lacks_to_start(self, files: Mapping[str, bytes], members: Sequence[Host], has_domains: bool) -> Problems:
+    def lacks_to_start(self, members: Sequence[Host], has_domains: bool) -> Problems:
         """Yields what the hosts lack in software, files and disks. `members` are those that are to run etcd."""
         extras = {"obstore": "cloud"} if bucket_url(self.run_dir) else {"etcd3gw": "etcd"} if members else {}
         machines = len({facts.boot for facts in self.facts.values()})
@@ -209,17 +208,12 @@ class Survey:
                 yield host, "lacks etcd, which a run on local disks needs. Install etcd-server, or use a bucket."
             if not facts.port or (is_loopback(facts.address) and machines > 1):
                 yield host, f"cannot be reached at {facts.address}. Give its address, as in --hosts HOST=ADDRESS."
-            if position < COORDINATORS:
-                yield from ((host, problem) for problem in _missing_files(facts, files))
+            if position < COORDINATORS and os.getcwd() not in facts.paths:
+                yield host, f"lacks {os.getcwd()}. Make that directory there, with any data that the job reads from it."
         yield from self._unfit_disks(has_domains) if self.marks else ()
 
     def lacks_to_train(self, run: Submission) -> Problems:
-        """Yields what the hosts lack for the plan. Only planning has shown which modules the job imports."""
-        if modules := dict(list(run.code.texts.items())[1:]):
-            coordinators, silent = ask(self.hosts[:COORDINATORS], [os.getcwd(), *modules])
-            yield from silent.items()
-            for host, facts in coordinators.items():
-                yield from ((host, problem) for problem in _missing_files(facts, modules))
+        """Yields what the hosts lack for the plan."""
         needed_bytes = run.workers_per_machine * run.process_bytes
         for host, facts in self.facts.items():
             if facts.memory_bytes < needed_bytes:
@@ -246,19 +240,3 @@ class Survey:
                 self.has_local_disks and len(sharing) < 2 and facts.media[run_dir] is Medium.UNKNOWN and not has_domains
             ):
                 yield host, f"may have {run_dir} on another machine's disk. Say what fails together: --failure-domain."
-
-
-def _text_of(path: str) -> bytes:
-    with contextlib.suppress(OSError):
-        return Path(path).read_bytes()
-    return b""
-
-
-def _missing_files(facts: Facts, files: Mapping[str, bytes]) -> Iterator[str]:
-    for path in (os.getcwd(), *files):
-        if path not in facts.paths:
-            yield f"lacks {path}. Copy the job's folder to the same path there."
-            return
-        # A file that the hosts share with this machine may have been edited since. They get the submitted text.
-        if path in files and facts.paths[path] not in map(checksum_of, (files[path], _text_of(path))):
-            yield f"has another version of {path}. Copy this one there."

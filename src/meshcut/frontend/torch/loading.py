@@ -28,6 +28,7 @@ from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
 from meshcut.model_folder import FolderArray
+from meshcut.project.entering import as_data
 from meshcut.units import describe_bytes
 
 MOST_CONSTANT_BYTES = 1 << 28
@@ -148,7 +149,7 @@ def loading_lazily(
     def safe_open(filename: Any, framework: str, device: Any = "cpu", **_: Any) -> Any:
         if framework not in ("pt", "torch", "pytorch"):
             return real_open(filename, framework)
-        path = os.path.abspath(filename)
+        path = os.path.abspath(as_data(os.fspath(filename)))
         with private.without_modes(), private.without_function_modes():
             return _File(path, described.get(path) or real_open(path, "pt", **options), replay, stored)
 

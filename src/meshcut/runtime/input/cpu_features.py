@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 import msgspec
 import numpy as np
 
+from meshcut.project import entering
 from meshcut.rpc import BlockingChannel, frames
 from meshcut.runtime.config import ChildSetup
 from meshcut.runtime.os import processes
@@ -63,6 +64,7 @@ class RestartingChannel(BlockingChannel):
         self._socket.set_inheritable(True)
         signal.pthread_sigmask(signal.SIG_BLOCK, processes.STOP_SIGNALS)
         code = f"import {__name__} as own; own.go_on({self._module!r}, {self._socket.fileno()}, {file})"
+        entering.leave()
         with self._sending:
             os.execve(sys.executable, [sys.executable, "-P", "-c", code], os.environ | variables)
 

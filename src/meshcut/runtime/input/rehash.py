@@ -19,8 +19,8 @@ from meshcut.data.sources import Source, recording_sources
 from meshcut.errors import MeshcutError
 from meshcut.job import as_target, hashing
 from meshcut.job.audit import ChainAudit, describe_change
-from meshcut.job.frozen import JobCode
 from meshcut.job.hashes import DataRecord, hash_of_batch
+from meshcut.project.code import JobCode
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.os import processes

@@ -1,7 +1,8 @@
 """Serves the batches of a job that has no file, such as one defined in a notebook.
 
 A batch loader cannot build such a job for itself. So the process that called `train` runs a small server on
-loopback, and the loader asks it for each batch through `RemoteJob`.
+loopback, and the loader asks it for each batch through `RemoteJob`. The caller's own thread makes the batch (see
+errands.py).
 """
 
 import asyncio
@@ -32,16 +33,14 @@ from meshcut.job.hashing import corpora_of
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
 from meshcut.runtime.input import unseen_errors
-from meshcut.runtime.input.job_thread import JobThread
-from meshcut.runtime.input.observing import of_observers
-from meshcut.runtime.input.pauses import Pauses, of_caller
+from meshcut.runtime.input.errands import Errands
 
 PART_BYTES = 1 << 24
 """A batch may be larger than a frame, so it is sent in parts of this size."""
 BATCH_TIMEOUT_S = 24 * 3600.0
 """This is longer than any batch, because the agent is what judges a slow one."""
 HELD_S = 0.25
-"""A loader is told this often that its batch waits for an observer."""
+"""A loader is told this often that its batch waits for the caller, who is in an observer or in a loop of their own."""
 NOT_AGAIN = (
     "A meshcut.Job gets no second try, since the error may have left its caches half filled. Build it anew before you "
     "resume, or name its file, which is tried again in a new process."
@@ -71,7 +70,7 @@ class Reply(msgspec.Struct):
     is_catching_up: bool = False
     """Whether it only says that a stream is being read up to its place. The true reply follows."""
     is_held: bool = False
-    """Whether it only says that the request waits for an observer. The true reply follows."""
+    """Whether it only says that the request waits for the caller. The true reply follows."""
 
 
 class RemoteJob:
@@ -83,7 +82,7 @@ class RemoteJob:
 
     @property
     def is_held(self) -> bool:
-        """Whether its batch is waiting for one of the caller's observers."""
+        """Whether its batch is waiting for the caller."""
         return time.monotonic() < self._held_at + 2 * HELD_S
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
@@ -130,11 +129,9 @@ class RemoteJob:
 class _Maker:
     """Answers one request at a time. It waits for a call that is stuck, since this process cannot be replaced."""
 
-    def __init__(self, job: Job, pauses: Pauses) -> None:
-        self.thread = JobThread(job.batch)
-        self._job, self._pauses, self._observing = with_checked_batches(job), pauses, of_observers.get()
-        self._batch, self._has_loop = job.batch, of_caller.get() is not None
-        self._turn, self._readings = asyncio.Lock(), Readings(self._job.batch)
+    def __init__(self, job: Job, errands: Errands, has_loop: bool) -> None:
+        self._job, self._batch, self._errands, self._has_loop = with_checked_batches(job), job.batch, errands, has_loop
+        self._readings = Readings(self._job.batch)
         self._errors: dict[str, tuple[int, Reply]] = {}
         """For each function, the number at which it has raised. That may have left its caches half updated, so the
         error answers for that number and all later ones. Earlier ones are compared with the hashes that they had."""
@@ -144,63 +141,46 @@ class _Maker:
         following = asyncio.ensure_future(anext(channel, None))
         while request := await following:
             following = asyncio.ensure_future(anext(channel, None))
-            telling = asyncio.ensure_future(self._tell_while_held(channel))
-            async with self._turn:
-                reply = await self._in_a_pause(request, lambda: not channel.closed)
-            telling.cancel()
+            making = self._errands.submit(partial(self._unless_failed, request, lambda: not channel.closed))
+            made = asyncio.wrap_future(making)
             with contextlib.suppress(rpc.ChannelClosed):
-                await _send(channel, reply)
-
-    async def _tell_while_held(self, channel: rpc.Channel) -> None:
-        while not channel.closed:
-            read = self._readings.records_read
-            await asyncio.sleep(HELD_S)
-            if self._readings.records_read > read:
-                channel.send(Reply({}, is_catching_up=True))
-            if self._observing and self._observing.holds_up_batches:
-                channel.send(Reply({}, is_held=True))
-
-    async def _in_a_pause(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
-        loop, has_paused = asyncio.get_running_loop(), asyncio.Event()
-
-        def wake() -> None:
-            with contextlib.suppress(RuntimeError):  # The server has ended.
-                loop.call_soon_threadsafe(has_paused.set)
-
-        self._pauses.on_pause = wake
-        while True:
-            has_paused.clear()
-            with self._pauses.attempt() as may_run:
-                if may_run:
-                    self._pauses.on_pause = lambda: None
-                    return await asyncio.wrap_future(self.thread.submit(partial(self._in_its_turn, request, is_wanted)))
-            await has_paused.wait()
-
-    def _in_its_turn(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
-        make = partial(self._unless_failed, request, is_wanted)
-        if self._observing and self._has_loop:
-            return self._observing.for_a_loop(make)
-        with self._observing.batch(is_wanted) if self._observing else contextlib.nullcontext():
-            return make()
+                read = self._readings.records_read
+                while not (await asyncio.wait([made], timeout=HELD_S))[0]:
+                    if self._readings.records_read > read:
+                        read = self._readings.records_read
+                        channel.send(Reply({}, is_catching_up=True))
+                    if not self._errands.is_running:
+                        channel.send(Reply({}, is_held=True))
+                if made.cancelled():  # The process that asked is replaced, and asks again.
+                    return channel.close()
+                await _send(channel, made.result())
 
     def _unless_failed(self, request: Request, is_wanted: Callable[[], bool]) -> Reply:
         failed_at, failure = self._errors.get(request.function, (math.inf, Reply({})))
         if request.step >= failed_at or not is_wanted():
             return failure
-        reply = _hash_corpora(self._job) if request.function == "corpora" else _make(self._job, request, self._readings)
-        if reply.error:
+        number = request.step if request.function == "batch" else 0
+        try:
+            if request.function == "corpora":
+                return _hash_corpora(self._job)
+            return _make(self._job, request, self._readings)
+        except BaseException as error:
+            is_leaving = self._has_loop and isinstance(error.__cause__, SystemExit)  # A loop takes SIGTERM that way.
+            if not isinstance(error, MeshcutError) or is_leaving:
+                unseen_errors.note(self._batch, number, f"{request.function}({request.step}) was interrupted.")
+                raise error.__cause__ if error.__cause__ and is_leaving else error from None
+            text = str(error) if request.function == "corpora" else f"{error}\n{NOT_AGAIN}"
+            reply = Reply({}, text, is_data_fault=isinstance(error, DataFault))
             self._errors[request.function] = request.step, reply
-            number = request.step if request.function == "batch" else 0
-            unseen_errors.note(self._batch, number, reply.error.removesuffix(f"\n{NOT_AGAIN}"))
-        return reply
+            unseen_errors.note(self._batch, number, str(error))
+            return reply
 
 
 @contextlib.contextmanager
-def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
-    """Serves the job's batches from another thread for as long as the context lasts, and yields the address."""
+def serve_batches(job: Job, secret: rpc.Secret, errands: Errands, has_loop: bool) -> Iterator[rpc.Address]:
+    """Takes requests for the job's batches for as long as the context lasts, and yields the address."""
     started: Future[tuple[rpc.Address, Any]] = Future()
-    pauses = (callers := of_caller.get()) or Pauses()
-    maker = _Maker(job, pauses)
+    maker = _Maker(job, errands, has_loop)
 
     async def serve() -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -211,14 +191,12 @@ def serve_batches(job: Job, secret: rpc.Secret) -> Iterator[rpc.Address]:
     threading.Thread(target=lambda: asyncio.run(serve()), name="meshcut-batches", daemon=True).start()
     address, stop_serving = started.result(timeout=60)
     try:
-        with contextlib.nullcontext() if callers else pauses.pause(is_patient=False):
-            yield address
+        yield address
     except MeshcutError as error:
         unseen_errors.drop_shown(job.batch, error)
         raise
     finally:
         stop_serving()
-        maker.thread.close()
 
 
 async def _send(channel: rpc.Channel, reply: Reply) -> None:
@@ -235,15 +213,12 @@ async def _send(channel: rpc.Channel, reply: Reply) -> None:
 
 def _hash_corpora(job: Job) -> Reply:
     """Finds the sources as `hashing.identify` does, which the command uses on a resume."""
-    try:
-        with on_host(), user_code("reading the corpus", remedy=""):
-            with recording_sources() as sources, for_shapes():
-                for leaf in named_leaves(job.batch(0)).values():
-                    if isinstance(leaf, Rows):
-                        np.asarray(leaf[:1])
-            return Reply({}, corpora=set() if feed_of(job.batch) else corpora_of(job, sources))
-    except MeshcutError as error:
-        return Reply({}, str(error))
+    with on_host(), user_code("reading the corpus", remedy=""):
+        with recording_sources() as sources, for_shapes():
+            for leaf in named_leaves(job.batch(0)).values():
+                if isinstance(leaf, Rows):
+                    np.asarray(leaf[:1])
+        return Reply({}, corpora=set() if feed_of(job.batch) else corpora_of(job, sources))
 
 
 def _make(job: Job, request: Request, readings: Readings) -> Reply:
@@ -251,12 +226,9 @@ def _make(job: Job, request: Request, readings: Readings) -> Reply:
     if request.function.startswith(SET_PREFIX):
         make = partial(job.batch_of_set, request.function.removeprefix(SET_PREFIX))
     placing = readings.of(*request.reading).batch(request.step) if request.reading else contextlib.nullcontext()
-    try:
-        with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as made:
-            arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
-            if request.function == "batch" and request.reading and job.confirm_step:
-                job.confirm_step(request.step)
-    except MeshcutError as error:
-        return Reply({}, f"{error}\n{NOT_AGAIN}", is_data_fault=isinstance(error, DataFault))
+    with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as made:
+        arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
+        if request.function == "batch" and request.reading and job.confirm_step:
+            job.confirm_step(request.step)
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
     return Reply(leaves, reached=made.reached() if made else Reached())

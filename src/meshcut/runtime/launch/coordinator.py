@@ -10,7 +10,6 @@ from meshcut.backends.executable import Bundle
 from meshcut.builds import own_build
 from meshcut.checkpoint import Storage
 from meshcut.runtime.config import CoordinatorSetup, Welcome
-from meshcut.runtime.input.observing import of_observers
 from meshcut.runtime.launch.agent import raise_if_failed
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
@@ -101,15 +100,19 @@ def _expected_links(bundle: Bundle, cluster: Cluster, storage: Storage) -> Expec
 
 
 def wait_for_outcome(
-    coordinator: Supervised, agent: Supervised | None, signals: Signals, reporter: Reporter, is_alone: bool
+    coordinator: Supervised,
+    agent: Supervised | None,
+    signals: Signals,
+    reporter: Reporter,
+    is_alone: bool,
+    has_loop: bool,
 ) -> Outcome:
     """Supervises both processes and reports their events, until either one learns how the run ended.
 
-    The observers run on the caller's thread, and may be slow. So the supervision has a thread of its own.
+    The observers and a job object's `batch` run on the caller's thread, and may be slow. So the supervision has
+    a thread of its own. A caller who `has_loop` is not on this thread, and makes those calls elsewhere (see driven.py).
     """
     outcome, is_left = Future[Outcome](), threading.Event()
-    if turns := of_observers.get():
-        outcome.add_done_callback(lambda _: turns.end())
 
     def watch() -> None:
         try:
@@ -123,6 +126,8 @@ def wait_for_outcome(
     signals.take_back()
     threading.Thread(target=watch, name="meshcut-supervisor", daemon=True).start()
     try:
+        if not has_loop:
+            reporter.errands.run_until(outcome, reporter.forward_new_events)
         while not wait([outcome], POLL_S).done:
             reporter.forward_new_events()
     finally:

@@ -32,9 +32,9 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import Job, hashing
 from meshcut.job.data_sample import DataSample
 from meshcut.job.first_batches import require_steady_shapes
-from meshcut.job.frozen import JobCode
 from meshcut.job.going_on import GoingOn, Old
 from meshcut.job.hashes import DataRecord
+from meshcut.project.code import JobCode
 from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.input import cpu_features, rehash, unseen_errors
 from meshcut.runtime.launch.beginning import Beginning

@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Sequence
 from functools import partial
+from typing import Any
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -20,7 +21,6 @@ from msgspec.structs import replace
 from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.input.parcels import Answer
-from meshcut.runtime.input.pauses import Pauses, of_caller
 from meshcut.runtime.launch.plans import uses_bucket, with_bucket_client
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
@@ -32,6 +32,7 @@ from meshcut.runtime.protocol.caller import Commit, Reply, Request, Settle
 from meshcut.runtime.protocol.calls import NO_LAST_STEP, WITH_CALLS
 from meshcut.runtime.services.caller import CallerService
 from meshcut.runtime.telemetry.events import Event, Observer
+from meshcut.stop_signals import deferring_ctrl_c
 
 LOOK_EVERY_S = 0.5
 
@@ -39,23 +40,28 @@ LOOK_EVERY_S = 0.5
 class DrivenRun:
     """A run and its caller. Only one thread may use it at a time, and it must be closed."""
 
-    def __init__(self, training: Training, cluster: Cluster | None, observers: Sequence[Observer]) -> None:
+    def __init__(
+        self, training: Training, cluster: Cluster | None, own: Sequence[Observer], users: Sequence[Observer]
+    ) -> None:
+        """Meshcut's `own` observers are told of each event at once. The `users` are told inside these methods."""
         training, cluster = located(training, cluster)
         _check_drivable(training, cluster)
         self._observers_error: BaseException | None = None
-        guarded = [partial(self._observe, observer) for observer in observers]
-        self._signals, reporter = Signals(), Reporter(guarded, time.time(), has_standbys=False)
+        self._observing_thread: int | None = None
+        told = [*(partial(self._observe, each) for each in own), *(partial(self._pass_on, each) for each in users)]
+        self._signals, reporter = Signals(), Reporter(told, time.time(), has_standbys=False)
+        self._errands = reporter.errands
         self._result: TrainResult | BaseException | None = None
         supervise = partial(contextvars.copy_context().run, self._supervise)
         self._supervisor = threading.Thread(target=supervise, name="meshcut-supervisor", daemon=True)
         with contextlib.ExitStack() as stack:
             listener = stack.enter_context(open_side_listener(cluster.listen, cluster.ports))
             training = dataclasses.replace(training, steps=NO_LAST_STEP, caller_port=listener.getsockname()[1])
-            self._pauses, context = Pauses(), contextvars.copy_context()
-            context.run(of_caller.set, self._pauses)
-            launched = context.run(launch, training, cluster, reporter, self._signals, stack)
+            launched = launch(training, cluster, reporter, self._signals, stack)
             assert not isinstance(launched, TrainResult)
             self._launched, self.prepared = launched, launched.prepared
+            if decode := reporter.decode:
+                reporter.decode = lambda tokens: self._errands.submit(partial(decode, tokens)).result()
             self._service = CallerService(listener, launched.secret, self.prepared.program)
             stack.callback(self._service.close)
             self._supervisor.start()
@@ -70,8 +76,8 @@ class DrivenRun:
 
     @property
     def is_in_observer(self) -> bool:
-        """Whether this is the thread that calls the observers, and that also restarts the run's processes."""
-        return threading.current_thread() is self._supervisor
+        """Whether this thread is inside an observer or the audit's `batch`, and so inside one of these methods."""
+        return self._observing_thread == threading.get_ident()
 
     def raise_observers_error(self) -> None:
         """Raises the first exception of any observer since the last call."""
@@ -82,10 +88,9 @@ class DrivenRun:
     def ask(self, request: Request) -> Answer:
         """Waits for a request's answer. If that is interrupted, the request is still carried out."""
         replies = self._service.ask(request)
-        with self._pauses.pause():
-            while True:
-                with contextlib.suppress(queue.Empty):  # A signal that the kernel gives to another thread ends no wait.
-                    return self._unwrap(replies.get(timeout=LOOK_EVERY_S))
+        while (reply := self._await(replies)) is None:
+            pass
+        return self._unwrap(reply)
 
     def load(self, bundle: Bundle) -> str:
         """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
@@ -108,8 +113,7 @@ class DrivenRun:
             else:
                 self._commit_if_possible()
                 self._signals.received = signal.SIGTERM
-            with self._pauses.pause(is_patient=False):
-                self._supervisor.join()
+            self._join()
         if isinstance(self._result, BaseException):
             raise self._result
         assert self._result
@@ -118,26 +122,61 @@ class DrivenRun:
     def _commit_if_possible(self) -> None:
         replies, idle_s, is_stuck = self._service.ask(Commit()), 0.0, False
         while idle_s < self.prepared.policy.stall_limit_s:
-            with contextlib.suppress(queue.Empty):
-                self._unwrap(replies.get(timeout=LOOK_EVERY_S))
+            began_at = time.monotonic()
+            if (reply := self._await(replies)) is not None:
+                self._unwrap(reply)
                 return
             standing = self._service.machine.standing
             is_stuck = standing is not None and standing.is_storage_stuck
-            idle_s += 0.0 if standing and standing.generation and not is_stuck else LOOK_EVERY_S
+            idle_s += 0.0 if standing and standing.generation and not is_stuck else time.monotonic() - began_at
         why = "the storage has not answered" if is_stuck else "the mesh has not been whole"
         raise MeshcutError(f"Step {self.steps_done} was not committed: {why} for {idle_s:g} s.")
+
+    def _await(self, replies: "queue.Queue[Any]") -> Reply | BaseException | None:
+        """Runs the user's code that is due, and waits briefly for a reply or for more."""
+        self._errands.on_submit = partial(replies.put, None)
+        self._run_errands()
+        reply = None
+        with contextlib.suppress(queue.Empty):  # A signal that the kernel gives to another thread ends no wait.
+            reply = replies.get(timeout=LOOK_EVERY_S)
+            while reply is None:
+                reply = replies.get_nowait()
+        if reply is not None:
+            self._errands.on_submit = lambda: None
+        return reply
+
+    def _run_errands(self) -> None:
+        if self._errands.has_any:
+            self._observing_thread = threading.get_ident()
+            try:
+                with deferring_ctrl_c():
+                    self._errands.run_waiting()
+            finally:
+                self._observing_thread = None
+
+    def _join(self) -> None:
+        while self._supervisor.is_alive():
+            self._run_errands()
+            self._supervisor.join(0.002)
+        self._run_errands()
 
     def _unwrap(self, reply: Reply | BaseException) -> Answer:
         if isinstance(reply, BaseException):
             raise reply
         return self._service.parcels.assemble(reply.order, reply.results) if reply.order else Answer([], 0, 0)
 
+    def _pass_on(self, observer: Observer, event: Event) -> None:
+        if self._supervisor.ident:
+            self._errands.submit(partial(self._observe, observer, event))
+        else:
+            observer(event)
+
     def _observe(self, observer: Observer, event: Event) -> None:
-        """Keeps an observer's exception for the caller. Here it would end the run without a commit."""
+        """Keeps an observer's exception for the caller's next method. The present one is to take effect."""
         try:
             observer(event)
-        except BaseException as error:
-            if not self.is_in_observer:
+        except Exception as error:
+            if not self._supervisor.ident:
                 raise  # The run is still being opened.
             self._observers_error = self._observers_error or error
 
@@ -153,7 +192,9 @@ class DrivenRun:
 
     def _abandon(self) -> None:
         self._signals.is_abandoned = True
-        self._supervisor.join()
+        while self._supervisor.is_alive():  # It may be waiting for the job's `decode`.
+            self._errands.cancel_waiting()
+            self._supervisor.join(0.01)
 
 
 def _check_drivable(training: Training, cluster: Cluster) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from meshcut.backends.executable import Bundle
 from meshcut.media import Decode, texts_of
+from meshcut.runtime.input.errands import Errands
 from meshcut.runtime.launch.result import StepTimes, TrainResult
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.plans import BOUNDS, worst
@@ -34,6 +35,8 @@ class Reporter:
         """Whether the command is to evaluate a last step that it finds committed."""
         self.furthest_step = 0
         """The highest step that any coordinator has reported since the command started."""
+        self.errands = Errands()
+        """The calls of the user's code that other threads need the caller to make."""
         self._observers = observers
         # A standby with its own disk is also sent the history from before it started, which is not news.
         self._news_since = started_at if has_standbys else float("-inf")

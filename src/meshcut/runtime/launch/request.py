@@ -18,11 +18,11 @@ from meshcut.backends.registry import check_engine
 from meshcut.checkpoint import Checkpoint, Etcd, Run, Storage, storage_of
 from meshcut.data.answers import parse_answers
 from meshcut.errors import BadInput, require_utf8
-from meshcut.job.frozen import JobCode
 from meshcut.job.hashes import DataRecord
 from meshcut.job.jax_settings import JaxSettings, callers_settings
-from meshcut.job.submitted import read_source
 from meshcut.plain_numbers import convert_fields
+from meshcut.project.code import JobCode
+from meshcut.project.entering import copy_of
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.protocol.findings import Inspection
@@ -124,9 +124,7 @@ class Training:
     tracing: Tracing | None = None
     """Which steps to record a timeline of, and what to do with it."""
     vet_code: Callable[[JobCode], JobCode] = _as_it_is
-    """Is given a job file's source before anything is written, and may refuse it."""
-    note_built: Callable[[str, object, int], None] = lambda *_: None
-    """Before that, is given each part of the job as it is built, with a name and the step that the run goes on from."""
+    """Is given the copy of the job's project before anything is written, and may refuse it."""
     step_deadline_s: float | UnsetType = UNSET
     """A step that keeps a worker busy for longer counts as a fault."""
     stall_limit_s: float | UnsetType = UNSET
@@ -149,8 +147,6 @@ class Training:
     """Where the run begins, if not at the job's `init`. The run remembers it."""
     caller_port: int | None = None
     """The port at which this process gives orders, if it drives the run (see driven.py)."""
-    jax_settings: JaxSettings | None = None
-    """Those that the job is built under, if that happens in the user's own process."""
     # It keeps a run going that has used up its spares. It is off because the bits then depend on when machines were
     # lost. Set it if a replacement may take longer than you can wait (journal/resizing.md).
     min_workers: int | UnsetType | None = UNSET
@@ -183,7 +179,7 @@ class Training:
             dict(self.settings),
             sizes,
             accelerator=accelerator,
-            jax_settings=self.jax_settings or callers_settings,
+            jax_settings=callers_settings,
         )
 
     @property
@@ -197,8 +193,8 @@ class Training:
         """A hash of everything that can make a resume differ from its run, and is known before the job is built."""
         text = b""
         with contextlib.suppress(OSError):  # Building the job reports it.
-            if self.job_file and os.path.isfile(self.job_file):
-                text = read_source(self.job_file)
+            if self.job_file and os.path.isfile(file := copy_of(self.job_file)):
+                text = Path(file).read_bytes()
         job = text, sorted(self.settings.items()), self.seed, self.weights, self.eval_every, self.origin
         plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()

@@ -29,6 +29,7 @@ from meshcut.checkpoint.replication.sites import has_local_copies
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.forks import kept_from_forks
 from meshcut.permissions import refuse_if_exposed
+from meshcut.project.command import copied
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
@@ -139,8 +140,8 @@ def located(training: Training, cluster: Cluster | None) -> tuple[Training, Clus
 
 def preview(
     training: Training, cluster: Cluster, say: Callable[[str], None], workers: int | None = None
-) -> tuple[Bundle, list[str]]:
-    """Returns the compiled job and its source files, or refuses as `train` would. It starts and changes nothing.
+) -> Bundle:
+    """Returns the compiled job, or refuses as `train` would. It starts and changes nothing.
 
     A launcher says how many `workers` each of its machines will have.
     """
@@ -160,7 +161,7 @@ def preview(
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
         for result in certify_smaller(prepared.program, plans.recipe, orders):
             say(describe_cost(result.figures))
-    return prepared.worst_bundle, prepared.program.code.paths if prepared.program.code else []
+    return prepared.worst_bundle
 
 
 def launch(
@@ -171,7 +172,7 @@ def launch(
     storage, history = cluster.storage(training.run_dir), history_of(training.run_dir)
     reporter.folder = events_dir = stack.enter_context(history.folder())
     secret = stack.enter_context(_secret_of(training, cluster))
-    source = _job_source(training, secret, stack)
+    source = _job_source(training, secret, reporter, stack)
     stack.enter_context(reporter.until_commit)
     patience = stack.enter_context(contextlib.ExitStack())
     patience.enter_context(storage.awaited(reporter.note))
@@ -261,7 +262,9 @@ def conclude(launched: Launched) -> TrainResult:
     """Supervises a run to its end, and returns its result or raises its error."""
     training, cluster, prepared, log, _, coordinator, agent, reporter, signals, idle = launched
     storage, bundle = cluster.storage(training.run_dir), prepared.worst_bundle
-    outcome = wait_for_outcome(coordinator, agent, signals, reporter, is_alone=not cluster.secret_file)
+    outcome = wait_for_outcome(
+        coordinator, agent, signals, reporter, not cluster.secret_file, bool(training.caller_port)
+    )
 
     if outcome.note:
         reporter.note(outcome.note)
@@ -362,14 +365,16 @@ def _secret_of(training: Training, cluster: Cluster) -> Iterator[rpc.Secret]:
         raise
 
 
-def _job_source(training: Training, secret: rpc.Secret, stack: contextlib.ExitStack) -> JobSource:
+def _job_source(training: Training, secret: rpc.Secret, reporter: Reporter, stack: contextlib.ExitStack) -> JobSource:
     """Says where batch loaders find the job. One that has no file is served from this process."""
     if training.job_file:
+        stack.enter_context(copied(training.job_file))
         return training.job_source
     from meshcut.job import Job
     from meshcut.runtime.input.remote_job import serve_batches
 
-    address = stack.enter_context(serve_batches(Job.like(training.job, training.job_source.mesh), secret))
+    job = Job.like(training.job, training.job_source.mesh)
+    address = stack.enter_context(serve_batches(job, secret, reporter.errands, has_loop=bool(training.caller_port)))
     return msgspec.structs.replace(training.job_source, served_at=address)
 
 
@@ -436,6 +441,8 @@ def _record(
     keep_export_description(storage, prepared, reporter.note)
     if training.from_step is not None:
         last_seen.forget(training.run_dir)
+    if code := prepared.program.code:
+        reporter.record("project", hash=code.copy_hash, bytes=len(code.archive))
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)

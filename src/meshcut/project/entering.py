@@ -1,0 +1,158 @@
+"""Has this process run a job's code in the copy of its project.
+
+While that code runs, the working directory, `sys.executable`, PATH and PYTHONPATH lead into the copy. A command goes
+back out in between, so the paths in its flags mean what the user has typed. A batch loader stays inside.
+"""
+
+import contextlib
+import os
+import shutil
+import sys
+import threading
+from collections.abc import Iterator
+
+from meshcut.project.imports import CopyFinder
+from meshcut.project.mirror import Mirror
+from meshcut.project.writes import Writes
+
+
+class Presence:
+    """This process's use of a copy."""
+
+    def __init__(self, mirror: Mirror) -> None:
+        self.mirror, self.finder = mirror, CopyFinder(mirror)
+        self.declared_data: set[str] = set()
+        """The folders and files that the job has named as tokens or weights."""
+        self._lock, self._depth = threading.RLock(), 0
+        self._jobs_directory = mirror.inner(mirror.home)
+        self._way_out = contextlib.ExitStack()
+
+    @property
+    def is_inside(self) -> bool:
+        """Whether the job's code may be running."""
+        return self._depth > 0
+
+    def go_in(self) -> None:
+        """Enters the copy, unless this process is inside already."""
+        with self._lock:
+            if not self._depth:
+                self._change_surroundings()
+            self._depth += 1
+
+    def go_out(self) -> None:
+        """Undoes one `go_in`."""
+        with self._lock:
+            self._depth -= 1
+            if not self._depth:
+                with contextlib.suppress(OSError):
+                    self._jobs_directory = os.getcwd()
+                self._way_out.close()
+
+    def _change_surroundings(self) -> None:
+        mirror, way_out = self.mirror, self._way_out
+        way_out.callback(os.close, here := os.open(".", os.O_PATH))
+        way_out.callback(os.fchdir, here)
+        os.chdir(self._jobs_directory)
+        python = os.path.join(mirror.place, "python", "bin", "python")
+        entries = os.environ.get("PYTHONPATH", "").split(os.pathsep)
+        variables = {
+            "PWD": self._jobs_directory,
+            "PYTHONPATH": os.pathsep.join(each and (mirror.copy_of(each) or each) for each in entries),
+        }
+        if os.path.dirname(shutil.which("python3") or "") == os.path.dirname(sys.executable):
+            variables["PATH"] = os.pathsep.join([os.path.dirname(python), os.environ.get("PATH", os.defpath)])
+        for name, value in variables.items():
+            if name in os.environ:
+                way_out.callback(_put_back, name, value, os.environ[name])
+                os.environ[name] = value
+        way_out.callback(_use_python, sys.executable)
+        _use_python(python)
+
+
+_present: list[Presence] = []
+
+
+def current() -> Presence | None:
+    """Returns this process's use of a copy, if it has one."""
+    return _present[-1] if _present else None
+
+
+@contextlib.contextmanager
+def using(mirror: Mirror) -> Iterator[Presence]:
+    """Runs a block in which imports come from a copy, writes go to its originals, and `inside` enters it."""
+    presence = Presence(mirror)
+    with presence.finder.installed(), Writes(mirror, lambda: presence.is_inside).installed():
+        _present.append(presence)
+        try:
+            yield presence
+        finally:
+            _present.remove(presence)
+
+
+@contextlib.contextmanager
+def inside() -> Iterator[None]:
+    """Runs a block of the job's own code, in the copy if there is one."""
+    if presence := current():
+        presence.go_in()
+    try:
+        yield
+    finally:
+        if presence:
+            presence.go_out()
+
+
+def leave() -> None:
+    """Gives a process that lives in a copy its first surroundings back, so that it can start afresh."""
+    while (presence := current()) and presence.is_inside:
+        presence.go_out()
+
+
+def copy_of(path: str) -> str:
+    """Returns the path of a file in the copy, or its own if there is no copy or that lacks the file."""
+    presence = current()
+    return (presence and presence.mirror.copy_of(path)) or path
+
+
+def original_of(path: str) -> str:
+    """Returns the absolute path of the original, for a path that may lie in the copy."""
+    presence = current()
+    return presence.mirror.outer(os.path.abspath(path)) if presence else os.path.abspath(path)
+
+
+def as_data(path: str) -> str:
+    """Returns the original of a path or pattern that the job has named as tokens or weights. Any other stays as it is.
+
+    Other machines and later commands read these too, when this copy is gone.
+    """
+    if not (presence := current()) or "://" in path:
+        return path
+    whole = os.path.abspath(os.path.expanduser(path))
+    presence.declared_data.add(outer := presence.mirror.outer(whole))
+    if outer == whole:
+        return path
+    with contextlib.suppress(OSError):
+        if presence.mirror.holds(folder := os.path.realpath(os.path.dirname(whole))):
+            presence.mirror.give_back(folder)
+    return outer
+
+
+def enter_as_started() -> None:
+    """Is called as the copy's own `python` starts. That keeps the directory and the variables which it was given."""
+    with contextlib.suppress(OSError):  # The copy is gone if its command has ended.
+        if not _present:
+            _for_good.enter_context(using(Mirror.at(os.path.dirname(sys.prefix))))._depth = 1
+
+
+_for_good = contextlib.ExitStack()
+
+
+def _put_back(name: str, ours: str, before: str) -> None:
+    """Restores a variable, unless the job has set it."""
+    if os.environ.get(name) == ours:
+        os.environ[name] = before
+
+
+def _use_python(path: str) -> None:
+    sys.executable = path
+    if spawn := sys.modules.get("multiprocessing.spawn"):
+        spawn.set_executable(path)

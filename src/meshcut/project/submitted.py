@@ -1,0 +1,79 @@
+"""Hands the copy that `meshcut submit` has planned to each command that it starts, however much later that is."""
+
+import functools
+import os
+import zlib
+from pathlib import Path
+
+import msgspec
+
+from meshcut.errors import BadInput
+from meshcut.project.code import Entry, JobCode, Kind, digest_of
+from meshcut.system.descriptors import memory_file
+
+SOURCES_VARIABLE = "MESHCUT_SUBMITTED_SOURCES"
+
+
+class SubmittedCode(msgspec.Struct, frozen=True):
+    """A job's project, as it was submitted. With the defaults, nothing was."""
+
+    packed: bytes = b""
+    """The compressed `JobCode`."""
+    time: float | None = None
+    """The Unix time at which the copy was made."""
+    job_file: str = ""
+    parent: str = ""
+    """The name of the commit at which a fork is to begin."""
+
+    @staticmethod
+    def of(code: JobCode, parent: str = "") -> "SubmittedCode":
+        """Packs a copy."""
+        return SubmittedCode(zlib.compress(msgspec.msgpack.encode(code)), code.frozen_at, code.job_file, parent)
+
+    def unpacked(self) -> JobCode | None:
+        """Returns the copy, if one was submitted."""
+        if self.time and not self.packed:
+            raise BadInput("An earlier release of Meshcut has submitted this job. Submit it again.")
+        return msgspec.msgpack.decode(zlib.decompress(self.packed), type=JobCode) if self.packed else None
+
+    def within(self, most_bytes: int) -> "SubmittedCode":
+        """Returns it with as many texts as fit. The job's own modules come first, and then the smallest files."""
+        if len(self.packed) <= most_bytes or not (code := self.unpacked()):
+            return self
+        entries, own = code.entries, {code.job_file, *code.modules.values()}
+        files = sorted((x for x in entries if x.kind is Kind.FILE), key=lambda x: (x.path not in own, len(x.content)))
+        room = 4 * most_bytes
+        while room:
+            thinner = SubmittedCode.of(code.with_entries(_thinned(entries, files, room)), self.parent)
+            if len(thinner.packed) <= most_bytes:
+                return thinner
+            room = room * 2 // 3 if room > 1000 else 0
+        raise BadInput(
+            f"The project has {len(entries):,} names, which take over {most_bytes:,} bytes. "
+            "List the folders that the job does not need in .meshcutignore."
+        )
+
+    def offer(self) -> dict[str, str]:
+        """Returns the variable under which a command that this process starts runs this copy."""
+        with open(file := memory_file("sources"), "wb", closefd=False) as stream:
+            stream.write(msgspec.msgpack.encode(self))
+        return {SOURCES_VARIABLE: f"/proc/{os.readlink('/proc/self')}/fd/{file}"}
+
+
+def _thinned(entries: list[Entry], files: list[Entry], room: int) -> list[Entry]:
+    """Leaves out the files after the first ones that take so many bytes."""
+    left_out: dict[bytes, Entry] = {}
+    for file in files:
+        room -= len(file.content)
+        if room < 0:
+            left_out[file.name] = msgspec.structs.replace(
+                file, kind=Kind.LEFT_OUT, content=digest_of(file.content).encode()
+            )
+    return [left_out.get(entry.name, entry) for entry in entries]
+
+
+@functools.cache
+def submitted_code() -> SubmittedCode:
+    """Returns what was offered to this command. The commands that its job may start do not get it."""
+    place = os.environ.pop(SOURCES_VARIABLE, None)
+    return msgspec.msgpack.decode(Path(place).read_bytes(), type=SubmittedCode) if place else SubmittedCode()
