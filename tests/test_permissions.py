@@ -273,9 +273,9 @@ CALLER = """
 import sys
 import tests.support.stranger
 from meshcut.job.load import JobSpec, load_job
-from meshcut.job.frozen import keeping_source
+from meshcut.project.command import copied
 
-with keeping_source():
+with copied(sys.argv[1]):
     load_job(JobSpec(sys.argv[1]), {"d": 1})
 """
 

@@ -20,6 +20,6 @@ def test_a_binding_is_refused_unless_the_job_makes_it_too(tmp_path, request):
     gin.configurable("rate_of_this_test", module="job")(lambda value=0.1: value)
     request.addfinalizer(gin.clear_config)
     gin.parse_config(bound := "rate_of_this_test.value = 0.5")
-    with pytest.raises(meshcut.BadInput, match=r"Gin binds job\.rate_of_this_test\.value"):
+    with pytest.raises(meshcut.BadInput, match="has told a library"):
         meshcut.plan(job, {"x": 1})
     assert meshcut.plan(job, {"x": 1}, settings={"bound": bound}).peak_bytes

@@ -15,7 +15,7 @@ import pytest
 import meshcut
 from meshcut import checkpoint
 from meshcut.data import Examples, Schedule
-from meshcut.runtime.input import job_thread, observing
+from meshcut.runtime.input import errands
 
 pytestmark = pytest.mark.processes
 
@@ -69,9 +69,9 @@ def test_a_connection_that_is_tied_to_its_thread_outlives_one_slow_batch(tmp_pat
     assert meshcut.train(job_of(batch), steps=15, run_dir=tmp_path, stall_limit_s=1).metrics["total"] == 105
 
 
-def test_a_stuck_batch_holds_back_no_stop_and_gets_no_second_call_beside_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(job_thread, "LEFT_BEHIND_S", 0.1, raising=False)
-    may_return, events, tries = threading.Event(), [], []
+def test_a_stuck_batch_holds_back_no_stop_and_is_not_trained_from_in_silence(tmp_path, monkeypatch):
+    monkeypatch.setattr(errands, "PATIENCE_S", 0.1)
+    events, tries = [], []
 
     def batch(n):
         tries.append(n)
@@ -79,19 +79,38 @@ def test_a_stuck_batch_holds_back_no_stop_and_gets_no_second_call_beside_it(tmp_
             while not (latest := checkpoint.open_log(tmp_path).latest) or latest.step < 3:
                 time.sleep(0.1)
             os.kill(os.getpid(), signal.SIGTERM)
-            may_return.wait(120)
+            time.sleep(120)
         return np.int32([n])
 
     job = job_of(batch)
-    try:
-        assert meshcut.train(job, steps=5, commit_every=3, run_dir=tmp_path, observers=[events.append]).stopped_by
-        assert [each["step"] for each in events if each["event"] == "step"] == [1, 2, 3]
-        with pytest.raises(meshcut.BadInput, match="has not returned"):
-            meshcut.train(job, steps=5, run_dir=tmp_path)
-    finally:
-        may_return.set()
-    monkeypatch.undo()
+    assert meshcut.train(job, steps=5, commit_every=3, run_dir=tmp_path, observers=[events.append]).stopped_by
+    assert [each["step"] for each in events if each["event"] == "step"] == [1, 2, 3]
+    with pytest.raises(meshcut.BadInput, match=r"batch\(3\) was interrupted"):
+        meshcut.train(job, steps=5, run_dir=tmp_path)
     assert meshcut.train(job, steps=5, run_dir=tmp_path).metrics["total"] == 10
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_jobs_code_its_audit_and_the_observers_run_only_on_the_callers_thread(tmp_path, is_open):
+    def seen(kind, result):
+        threads.setdefault(kind, set()).add(threading.get_ident())
+        return result
+
+    def job():
+        step = lambda total, x: (total + x[0], {"said": meshcut.Text(x[None])})
+        batch = lambda n: seen("audit" if 5 < n < 15 else "batch", np.int32([n]))
+        return meshcut.Job({"data": 1}, lambda key: 0, batch, step, decode=lambda ids: seen("decode", "text"))
+
+    threads, observers = {}, [lambda event: seen(event["event"], None)]
+    meshcut.train(job(), steps=20, run_dir=tmp_path, observers=[])
+    threads.clear()
+    if is_open:
+        with meshcut.open(job(), run_dir=tmp_path, observers=observers) as run:
+            run.step()
+    else:
+        meshcut.train(job(), steps=21, run_dir=tmp_path, observers=observers)
+    assert threads.keys() >= {"audit", "batch", "decode", "step", "commit"}
+    assert set().union(*threads.values()) == {threading.get_ident()}
 
 
 @pytest.mark.parametrize("is_open", [False, True])
@@ -135,28 +154,6 @@ def test_an_observer_may_evaluate_the_job_that_waits_for_it(tmp_path):
 
     meshcut.train(job, steps=2, run_dir=tmp_path, observers=[observe])
     assert found == [2]
-
-
-def test_a_batch_that_restores_a_generator_is_safe_from_an_observer_that_draws_late(monkeypatch):
-    monkeypatch.setattr(observing, "PATIENCE_S", 0.1)
-    turns, has_seeded, has_drawn, drawn = observing.Observing(), threading.Event(), threading.Event(), []
-
-    def make():
-        with turns.batch(lambda: True):
-            state = np.random.get_state()
-            np.random.seed(1)
-            has_seeded.set()
-            has_drawn.wait()
-            drawn.append(np.random.random())
-            np.random.set_state(state)
-
-    with turns.observer():
-        (maker := threading.Thread(target=make)).start()
-        has_seeded.wait(1)
-        np.random.random()
-        has_drawn.set()
-    maker.join()
-    assert drawn == [np.random.RandomState(1).random()]
 
 
 def test_a_batch_that_ctrl_c_interrupts_is_finished_and_not_made_again(tmp_path):
@@ -219,7 +216,6 @@ def test_a_loops_batch_has_the_settings_and_the_locks_of_its_thread(tmp_path):
             assert run.step()["total"] == batch(0) + batch(1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The audit has a thread of its own.")
 def test_the_audit_of_a_resumed_loop_does_not_wait_for_a_lock_that_the_loop_holds(tmp_path):
     def batch(n):
         if lock.acquire(timeout=0 if waits else 2):  # With no timeout, the run hangs.
@@ -236,42 +232,20 @@ def test_the_audit_of_a_resumed_loop_does_not_wait_for_a_lock_that_the_loop_hold
         pytest.fail("a batch has waited for the loop")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/polling_observer_stalls_an_open_run.md")
-def test_an_observer_that_polls_for_the_loop_does_not_hold_up_its_batch():
-    turns, is_inside, is_made = observing.Observing(), threading.Event(), threading.Event()
+@pytest.mark.parametrize("method", ["step", "close"])
+def test_an_observer_that_uses_the_run_is_refused_at_once(method, tmp_path):
+    def observe(event):
+        if event["event"] == "step":
+            getattr(run, method)()
 
-    def observe():
-        with turns.observer():
-            is_inside.set()
-            seen.append(any(is_made.wait(0.25) for _ in range(20)))
-
-    seen = []
-    (observer := threading.Thread(target=observe)).start()
-    is_inside.wait()
-    turns.for_a_loop(is_made.set)
-    observer.join()
-    assert seen == [True]
-
-
-@pytest.mark.parametrize("wakes", [False, True])
-def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_but_is_made_again_if_that_wakes(wakes):
-    turns, is_inside, may_leave, tries = observing.Observing(), threading.Event(), threading.Event(), []
-    (thread := threading.Thread(target=turns.observer()(lambda: is_inside.set() or may_leave.wait(60)))).start()
-    is_inside.wait()
-
-    def make():
-        if wakes:
-            may_leave.set()
-            thread.join()
-        tries.append(None)
-        return len(tries)
-
-    assert turns.for_a_loop(make) == 1 + wakes and thread.is_alive() != wakes
-    may_leave.set()
+    with pytest.raises(meshcut.BadInput, match="An observer cannot"):
+        with meshcut.open(job_of(lambda n: np.int32([1])), run_dir=tmp_path, observers=[observe]) as run:
+            run.step()
+    assert run.result.committed_step == 1
 
 
 def test_a_loop_that_shares_a_lock_with_its_observer_can_resume(tmp_path):
-    job, lock, totals = job_of(lambda n: time.sleep(0.01) or np.int32([1])), threading.Lock(), []
+    job, lock, totals = job_of(lambda n: time.sleep(0.01) or np.int32([1])), threading.RLock(), []
 
     def observe(event):
         assert lock.acquire(timeout=30), "the loop hangs"
@@ -365,49 +339,29 @@ def test_a_caller_who_has_seen_the_error_may_try_again_as_in_a_loop(tmp_path, is
         assert finish()["total"] == 6
 
 
-def compute(seconds, _):
-    until = time.monotonic() + seconds
-    while time.monotonic() < until:
-        pass
+@pytest.mark.parametrize("is_open", [False, True])
+def test_an_observer_that_waits_at_a_lock_spoils_no_draw_that_a_batch_caches(tmp_path, is_open):
+    has_seeded = threading.Event()
 
-
-AT_A_LOCK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It may be waiting for the loop.")
-DELAYS = {"sleep": lambda seconds, _: time.sleep(seconds), "work": compute, "lock": lambda _, event: event.wait(5)}
-
-
-@pytest.mark.parametrize("delay", ["sleep", "work", pytest.param("lock", marks=AT_A_LOCK)])
-def test_a_slow_observer_spoils_no_draw_that_a_loops_batch_caches(monkeypatch, delay):
-    monkeypatch.setattr(observing, "PATIENCE_S", 0.1)
-    turns, is_inside, has_seeded = observing.Observing(), threading.Event(), threading.Event()
-
-    def observe():
-        is_inside.set()
-        DELAYS[delay](1, has_seeded)
-        np.random.random()
+    def observe(event):
+        if event["event"] == "step" and event["step"] == 1:
+            has_seeded.clear()
+            has_seeded.wait(3)
+            np.random.random()
 
     @functools.cache
-    def make():
-        np.random.seed(1)
+    def batch(n):
+        np.random.seed(n)
         has_seeded.set()
-        thread.join()
-        return np.random.random()
+        time.sleep(0.02)
+        return np.int32([np.random.randint(1000)])
 
-    (thread := threading.Thread(target=turns.observer()(observe))).start()
-    is_inside.wait()
-    if turns.for_a_loop(make) != np.random.RandomState(1).random():
-        pytest.fail("the batch has kept another draw")
-
-
-def test_a_loops_batch_passes_an_observer_that_waits_for_the_loop_at_a_pipe(monkeypatch):
-    monkeypatch.setattr(observing, "PATIENCE_S", 0.1)
-    monkeypatch.setattr(observing, "LONGEST_WAIT_S", 0.5)
-    turns, is_inside, (reading, writing) = observing.Observing(), threading.Event(), os.pipe()
-    (thread := threading.Thread(target=turns.observer()(lambda: is_inside.set() or os.read(reading, 1)))).start()
-    is_inside.wait()
-    assert turns.for_a_loop(thread.is_alive)
-    os.close(writing)
-    thread.join()
-    os.close(reading)
+    if is_open:
+        with meshcut.open(job_of(batch), run_dir=tmp_path, observers=[observe]) as run:
+            total = [run.step() for _ in range(30)][-1]["total"]
+    else:
+        total = meshcut.train(job_of(batch), steps=30, run_dir=tmp_path, observers=[observe]).metrics["total"]
+    assert total == sum(np.random.RandomState(n).randint(1000) for n in range(30))
 
 
 @pytest.mark.parametrize("is_scheduled", [False, True])

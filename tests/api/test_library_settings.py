@@ -46,31 +46,25 @@ def test_a_setting_is_refused_although_the_build_needs_the_value_of_a_jax_array(
         assert plan(tmp_path, "RATE = " + rate.format(8)).plan_hash
 
 
-def test_a_setting_that_shows_only_in_a_late_batch_is_refused(tmp_path):
-    (tmp_path / "job.py").write_text(JOB.format("END = decimal.getcontext().prec").replace("(ROW)", "(n > END)"))
-    with decimal.localcontext(prec=50), pytest.raises(meshcut.BadInput, match="has told a library"):
-        meshcut.plan(tmp_path / "job.py", {"x": 1})
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only three batches are compared.")
-def test_a_setting_that_only_a_late_batch_asks_for_is_refused(tmp_path):
-    (tmp_path / "job.py").write_text(JOB.format("").replace("(ROW)", "(n > 9 and np.get_printoptions()['precision'])"))
-    with np.printoptions(precision=3), pytest.raises(meshcut.BadInput, match="has told a library"):
-        meshcut.plan(tmp_path / "job.py", {"x": 1})
+@pytest.mark.parametrize("row", ["n > END", "n > 9 and np.get_printoptions()['precision']", "n == 99 and END"])
+def test_a_setting_that_shows_only_in_a_late_batch_is_refused(tmp_path, row):
+    (tmp_path / "job.py").write_text(JOB.format("END = decimal.getcontext().prec").replace("(ROW)", f"({row})"))
+    with decimal.localcontext(prec=50), np.printoptions(precision=3):
+        with pytest.raises(meshcut.BadInput, match="has told a library"):
+            meshcut.train(tmp_path / "job.py", {"x": 1}, steps=100, run_dir=tmp_path / "run")
 
 
 def test_a_job_that_is_random_in_any_process_is_accepted(tmp_path):
     assert plan(tmp_path, "START = np.random.default_rng().random()").plan_hash
 
 
-@pytest.mark.filterwarnings("ignore:.*each import gives")
 def test_a_global_that_no_two_imports_share_is_refused_if_the_job_depends_on_it(tmp_path, monkeypatch):
     (tmp_path / "unsteady_config.py").write_text("import os\nSEED = os.getpid()")
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("unsteady_config").SEED = 5
     try:
         assert plan(tmp_path, "import unsteady_config").plan_hash
-        with pytest.raises(meshcut.BadInput, match=r"unsteady_config\.SEED"):
+        with pytest.raises(meshcut.BadInput, match="imported unsteady_config"):
             plan(tmp_path, "from unsteady_config import SEED as RATE")
     finally:
         del sys.modules["unsteady_config"]

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from meshcut.job.frozen import JobCode
+from meshcut.project.modules import own_modules
 from tests.runtime.commands import eventually, train
 from tests.runtime.test_audited_resume import JOB as HELD_UP
 from tests.runtime.test_cluster import Lab
@@ -80,7 +80,8 @@ def test_freezing_runs_no_lazy_module_and_passes_over_a_file_that_is_too_deep_to
     spec = importlib.util.spec_from_file_location("lazy", path)
     monkeypatch.setitem(sys.modules, "lazy", module := importlib.util.module_from_spec(spec))
     importlib.util.LazyLoader(spec.loader).exec_module(module)
-    assert JobCode.capture(str(tmp_path / "job.py"), b"x = " + b"+".join([b"1"] * 12_000)).hash
+    (tmp_path / "job.py").write_text("x = " + "+".join(["1"] * 12_000))
+    own_modules(str(tmp_path / "job.py"))
     assert not (tmp_path / "lazy.py.ran").exists()
 
 

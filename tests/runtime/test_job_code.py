@@ -73,6 +73,7 @@ def build(mesh):
 
 def edited_while_running(folder, statement):
     (folder / "job.py").write_text(IMPORTING_LATE.format(statement=statement))
+    (folder / ".meshcutignore").write_text("edited")
     (folder / "phases").mkdir()
     (folder / "phases/second.py").write_text("from .values import VALUE")
     (folder / "phases/values.py").write_text("VALUE = 10")
@@ -84,16 +85,13 @@ def edited_while_running(folder, statement):
     return run
 
 
-def test_a_module_that_a_function_imports_later_is_frozen_too(tmp_path):
-    with edited_while_running(tmp_path, "from phases import second") as run:
+@pytest.mark.parametrize(
+    "statement", ["from phases import second", "second = importlib.import_module('phases.second')"]
+)
+def test_a_module_that_a_function_imports_later_is_frozen_too(statement, tmp_path):
+    with edited_while_running(tmp_path, statement) as run:
         run.result()
         assert run.events("step")[-1]["metrics"]["sum"] == 22
-
-
-def test_an_edit_to_a_module_whose_name_is_computed_ends_the_run_after_a_commit(tmp_path):
-    with edited_while_running(tmp_path, "second = importlib.import_module('phases.second')") as run:
-        assert "values.py has been edited" in run.refusal(exit_code=1)
-        assert run.events("commit")[-1]["step"] == 2
 
 
 WITH_SHARED_SETTINGS = """

@@ -3,11 +3,9 @@
 import sys
 from dataclasses import replace
 
-import msgspec
 import numpy as np
 import safetensors.numpy
 
-from meshcut.job.frozen import SourceFile
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from tests.runtime.commands import JOB
@@ -58,8 +56,3 @@ def test_a_library_outside_the_jobs_folder_and_the_evaluation_are_part_of_the_id
     assert len({first.program.id, edited.program.id, prepare(1, 3).program.id, prepare(1, 2, "x").program.id}) == 4
     assert first.run.key != edited.run.key
     assert replace(edited, replaces=first.run).job_changes == ["its source has been edited"]
-
-
-def test_a_worker_that_decodes_a_program_does_not_copy_its_source():
-    encoded = msgspec.msgpack.encode(SourceFile.of("tables.py", b"TABLE = 1"))
-    assert msgspec.msgpack.decode(encoded, type=SourceFile).compressed.obj is encoded

@@ -1,6 +1,5 @@
 """A resume is refused before anything is written, for its true cause, and with advice that works."""
 
-import os
 import re
 import sys
 from dataclasses import replace
@@ -139,13 +138,14 @@ def test_nothing_is_a_refusal_once_the_run_has_been_written_to(training, monkeyp
 def test_the_source_that_is_frozen_is_the_one_that_was_run(tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "path", sys.path[:])
     (helper := tmp_path / "edited_helper.py").write_text("SIZE = 1\n")
-    edits = f"    for path in (__file__, {os.fspath(helper)!r}):\n        open(path, 'w').write('edited')\n    loss ="
+    edits = f"    __import__('os').system('echo edited | tee {tmp_path}/edited_job.py > {helper}')\n    loss ="
     (job := tmp_path / "edited_job.py").write_text(text := "import edited_helper" + JOB.replace("    loss =", edits))
     try:
         code = prepare(Training(job, {"d": 1}, steps=1, run_dir=tmp_path / "run")).program.code
     finally:
         sys.modules.pop("edited_helper", None)
-    assert (code.job_file.text.decode(), code.modules["edited_helper"].text) == (text, b"SIZE = 1\n")
+    texts = {entry.path: entry.content for entry in code.entries}
+    assert (texts[code.job_file].decode(), texts[code.modules["edited_helper"]]) == (text, b"SIZE = 1\n")
     assert checkpoint.open_log(tmp_path / "run").run is None
 
 

@@ -94,10 +94,8 @@ class Mirror:
     def drop(self, inner: str) -> None:
         """Takes a name out of the copy, and leaves its original."""
         with contextlib.suppress(FileNotFoundError):
-            try:
-                unlink(inner)
-            except IsADirectoryError:
-                rename(inner, os.path.join(self.place, f"dropped-{os.urandom(8).hex()}"))
+            is_folder = stat.S_ISDIR(os.lstat(inner).st_mode)
+            rename(inner, os.path.join(self.place, f"dropped-{os.urandom(8).hex() * is_folder}"))
 
     def note_written(self, inner: str) -> None:
         """Adds a path to the ledger."""

@@ -18,6 +18,7 @@ from meshcut.project.mirror import Mirror, make_folders
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 
 _active: list["Writes"] = []
+_unlink = os.unlink
 
 
 class Writes:
@@ -93,6 +94,13 @@ class Writes:
             self.prepare(inner)
             self.follow(inner, is_coming=True)
 
+    def before_removing(self, path: Any, folder: int) -> None:
+        """Removes the original too, for code that had `os.unlink` before it was replaced, as `tempfile` does."""
+        if isinstance(path, str) and folder == -1 and self._mirror.holds(os.path.abspath(path)):
+            with contextlib.suppress(OSError):
+                if os.readlink(path) == self._mirror.outer(os.path.abspath(path)):
+                    _unlink(os.readlink(path))
+
 
 @functools.cache
 def _replace_functions() -> None:
@@ -126,5 +134,7 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
         # Only `os.open` has no mode. A link would make `open(path, "x")` fail, so that file is given back later.
         if arguments[1] is not None and arguments[2] & WRITING and not arguments[2] & os.O_EXCL:
             _active[-1].before_opening(arguments[0])
+    elif event == "os.remove" and _active:
+        _active[-1].before_removing(*arguments)
     elif event == "sqlite3.connect" and _active and not str(arguments[0]).startswith((":memory:", "file:")):
         _active[-1].before_opening(arguments[0])

@@ -1,0 +1,167 @@
+"""What a project's copy holds, where the job's writes go, and what is left afterwards."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import meshcut
+from meshcut.errors import BadInput
+from meshcut.project import packing, unpacking
+from meshcut.project.code import JobCode, Kind
+from meshcut.project.mirror import as_shown
+from meshcut.project.submitted import SubmittedCode
+from tests.checkpoint import support
+from tests.project.support import JOB, write
+
+
+@pytest.fixture(autouse=True)
+def copies(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(folder := tmp_path_factory.mktemp("copies")))
+    monkeypatch.setattr(tempfile, "tempdir", str(folder))
+    monkeypatch.setattr(packing, "own_search_path", tuple)
+    return folder / f"meshcut-copies-{os.geteuid()}"
+
+
+def kinds_in(folder):
+    return {os.path.relpath(each.path, folder): each.kind for each in packing.pack(str(folder / "job.py")).entries}
+
+
+def test_environments_runs_hidden_names_and_data_are_links(tmp_path):
+    links = ".git/config", "env/pyvenv.cfg", "conda/conda-meta/a", "runs/a/events.jsonl", ".env", "out/a.txt"
+    write(tmp_path, dict.fromkeys(["job.py", "a/b/c.yaml", "env/x.py", "small/a.bin", "x.log", *links], ""))
+    write(
+        tmp_path, {"big.bin": " " * 1_000_001, "data/a": " " * 10_000_001, ".meshcutignore": "\ufeffout/\r\n*.log\r\n"}
+    )
+    write(tmp_path, dict.fromkeys((f"images/{n % 7}/{n}.jpg" for n in range(2001)), ""))
+    kinds = kinds_in(tmp_path)
+    assert {name for name in kinds if kinds[name] is Kind.FILE} == {"job.py", "a/b/c.yaml", "small/a.bin"}
+    linked = {".git", "env", "conda", "runs/a", ".env", "out", "x.log", "big.bin", "data", "images", ".meshcutignore"}
+    assert {name for name in kinds if kinds[name] is Kind.DATA} == linked
+
+
+def test_odd_names_and_links_are_packed(tmp_path):
+    write(tmp_path, {"job.py": "", os.fsdecode(b"caf\xe9/a\nb"): "text"})
+    for name, target in {"loop": "loop", "up": "..", "self": ".", "gone": "nowhere", "root": "/"}.items():
+        (tmp_path / name).symlink_to(target)
+    os.mkfifo(tmp_path / "pipe")
+    mirror, lock = unpacking.unpack(packing.pack("job.py"))
+    os.close(lock)
+    assert Path(mirror.inner(str(tmp_path)), "self", os.fsdecode(b"caf\xe9/a\nb")).read_text() == "text"
+
+
+def run_in_copy(code, before=""):
+    program = f"""
+import os, pathlib, shutil, sqlite3, sys, tempfile
+from meshcut.project import command, entering, packing
+ORIGINAL = os.getcwd()
+{before}
+command.copy_for_good("job.py")
+with entering.inside():
+    exec({code!r})
+"""
+    return subprocess.run([sys.executable, "-P", "-c", program], capture_output=True, text=True, check=False)
+
+
+def test_a_full_copy_links_the_rest_and_refuses_an_edited_module_there(tmp_path):
+    write(tmp_path, {"job.py": "", "far/away/settings.py": "RATE = 1", "far/away/other.py": ""})
+    code = """sys.path.append("far/away"); import other, time; time.sleep(0.05)
+os.system(f"echo RATE = 2 > {ORIGINAL}/far/away/settings.py"); import settings"""
+    assert "settings.py has been edited since" in run_in_copy(code, "packing.MOST_NAMES = 1").stderr
+
+
+WRITES = {
+    "a new file": "open('new', 'w').write('x')",
+    "an append": "open('old', 'a').write('x')",
+    "an exclusive file": "open('new', 'x').write('x'); os.close(os.open('lock', os.O_CREAT | os.O_EXCL))",
+    "above the project": "open('../new', 'w').write('x')",
+    "new folders": "os.makedirs('a/b'); os.system('echo x > a/b/new')",
+    "a rename": "open('draft', 'w').write('x'); os.replace('draft', 'old'); os.rename('sub', 'moved')",
+    "a move out": "shutil.move('old', ORIGINAL + '/sub/old')",
+    "a removal": "os.remove('old'); shutil.rmtree('sub'); assert os.listdir() == ['job.py']",
+    "temporary files": "with tempfile.TemporaryDirectory(dir='.') as d, tempfile.NamedTemporaryFile(dir='.'): "
+    "open(d + '/x', 'w').close()",
+    "a database": "(db := sqlite3.connect('db')).execute('create table t (x)'); db.close()",
+    "a program": "os.system('echo x > new; echo x >> old; mkdir -p a/b; cp old a/b; ln -s old latest')",
+    "another Python": "os.system(f'''{sys.executable} -c \"open('old', 'a').write('x')\"''')",
+    "by the original's path": "open(ORIGINAL + '/old', 'w').write('x'); shutil.copy('old', 'new')",
+}
+
+
+def contents(folder):
+    return {str(x.relative_to(folder)): x.is_file() and x.read_bytes() for x in sorted(folder.rglob("*"))}
+
+
+@pytest.mark.parametrize("case", WRITES)
+def test_a_write_leaves_what_it_would_without_a_copy(case, tmp_path, monkeypatch, copies):
+    for name in ("plain", "copied"):
+        write(tmp_path / name / "lm", {"job.py": "", "old": "o", "sub/deep": "d"})
+    monkeypatch.chdir(tmp_path / "plain" / "lm")
+    head = "import os, pathlib, shutil, sqlite3, sys, tempfile; ORIGINAL = os.getcwd()"
+    subprocess.run([sys.executable, "-c", f"{head}\n{WRITES[case]}"], check=True)
+    monkeypatch.chdir(tmp_path / "copied" / "lm")
+    done = run_in_copy(WRITES[case])
+    assert not done.returncode, done.stderr
+    assert contents(tmp_path / "copied") == contents(tmp_path / "plain") and not list(copies.iterdir())
+
+
+def test_what_a_program_wrote_outlives_a_kill_and_replaces_no_edit(tmp_path, copies):
+    write(tmp_path, {"job.py": "", "notes": "first"})
+    run_in_copy("os.system('echo job > notes; echo job > new'); os.kill(os.getpid(), 9)")
+    write(tmp_path, {"notes": "edited"})
+    assert "notes.from-job" in run_in_copy("").stderr and not list(copies.iterdir())
+    files = (tmp_path / "notes", *tmp_path.glob("notes.from-job-*"), tmp_path / "new")
+    assert [file.read_text() for file in files] == ["edited", "job\n", "job\n"]
+
+
+def test_copies_take_the_same_place_in_turn_and_different_ones_at_once(tmp_path):
+    write(tmp_path, {"job.py": "1"})
+    first, lock = unpacking.unpack(code := packing.pack("job.py"))
+    write(tmp_path, {"job.py": "2"})
+    held = [unpacking.unpack(each) for each in (code, packing.pack("job.py"))]
+    assert [mirror.place == first.place for mirror, _ in held] == [True, False]
+    os.unlink(first.inner(str(tmp_path / "job.py")))  # As a cleaner of /tmp may.
+    held.append(unpacking.unpack(code))
+    assert Path(held[-1][0].inner(str(tmp_path / "job.py"))).read_text() == "1"
+    for each in (lock, *(lock for _, lock in held)):
+        os.close(each)
+    again, lock = unpacking.unpack(packing.pack("job.py"))
+    os.close(lock)
+    assert again.place == first.place and as_shown(f'File "{again.inner("/a b/c")}"') == 'File "/a b/c"'
+
+
+def test_a_file_that_had_no_room_is_taken_from_the_machine_only_if_it_is_the_same(tmp_path):
+    write(tmp_path, {"job.py": "1", "same": os.urandom(9000).hex(), "other": os.urandom(9000).hex()})
+    code = SubmittedCode.of(packing.pack("job.py")).within(2000).unpacked()
+    write(tmp_path, {"job.py": "2", "other": "edited"})
+    mirror, lock = unpacking.unpack(code)
+    os.close(lock)
+    inner = Path(mirror.inner(str(tmp_path)))
+    assert (inner / "job.py").read_text() == "1" and (inner / "same").read_text() == (tmp_path / "same").read_text()
+    assert not (inner / "other").exists()
+
+
+def test_a_job_that_an_earlier_release_has_queued_is_refused():
+    stored = msgspec.msgpack.encode({"texts": {"/lm/job.py": b""}, "time": 1.0})
+    with pytest.raises(BadInput, match="Submit it again"):
+        msgspec.msgpack.decode(stored, type=SubmittedCode).unpacked()
+
+
+def test_a_worker_that_decodes_a_program_does_not_copy_its_archive(tmp_path):
+    write(tmp_path, {"job.py": ""})
+    encoded = msgspec.msgpack.encode(packing.pack("job.py"))
+    assert msgspec.msgpack.decode(encoded, type=JobCode).archive.obj is encoded
+
+
+@pytest.mark.processes
+def test_messages_name_the_users_files_and_a_plan_is_the_same_from_a_copy(tmp_path):
+    write(tmp_path, {"job.py": JOB.format(folder=str(tmp_path), text="late = lambda: open(HERE + '/x')"), "edited": ""})
+    said = support.meshcut("train", "job.py", "--mesh", "d=1", "--steps", 4, "--run-dir", "run", exit_code=1)
+    assert f"'{tmp_path}/x'" in said and f"  {tmp_path}/job.py:8, in <lambda>" in said and "meshcut-copies" not in said
+    plan = meshcut.plan("job.py", {"d": 1})
+    assert plan.plan_hash == support.meshcut_json("plan", "job.py", "--mesh", "d=1")["plan_hash"]
+    assert plan.plan_hash[:12] in said and "meshcut-copies" not in plan.html()
