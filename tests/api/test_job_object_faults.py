@@ -97,8 +97,12 @@ def test_a_jobs_code_its_audit_and_the_observers_run_only_on_the_callers_thread(
         return result
 
     def job():
-        step = lambda total, x: (total + x[0], {"said": meshcut.Text(x[None])})
-        batch = lambda n: seen("audit" if 5 < n < 15 else "batch", np.int32([n]))
+        def step(total, x):
+            return (total + x[0], {"said": meshcut.Text(x[None])})
+
+        def batch(n):
+            return seen("audit" if 5 < n < 15 else "batch", np.int32([n]))
+
         return meshcut.Job({"data": 1}, lambda key: 0, batch, step, decode=lambda ids: seen("decode", "text"))
 
     threads, observers = {}, [lambda event: seen(event["event"], None)]

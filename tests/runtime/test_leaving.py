@@ -41,6 +41,7 @@ def build(mesh, change_at="0", evaluation_s="0"):
 def job(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (path := tmp_path / "job.py").write_text(JOB)
+    (tmp_path / ".meshcutignore").write_text("slow")
     return path
 
 
