@@ -172,6 +172,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A feed with a cursor, in place of probes](feed.md)
 - [The place in the data, as the probes found it](places.md)
 - [One way in for every batch](one-feed.md)
+- [A job runs in a copy, and a job object on its caller's thread](project-copy.md)
 - [Keeping a PyTorch job's Python honest for the whole run](pytorch-wall.md)
 - [Every place that deletes or overwrites](what-is-deleted.md)
 - [Proving that an export opens as the trained model](proving-exports.md)

@@ -1,0 +1,58 @@
+# A job runs in a copy, and a job object on its caller's thread
+
+## The problem
+
+0.2.0 kept edits from a run by watching. It froze the modules that a job imported, served their text to import hooks and child processes, sorted the files that a job read into settings, caches, indexes and data, and compared a caller's globals with a fresh import's.
+That code was 3% of the source and had 30 bugs in each 1,000 lines, against 2 to 4 in the compiler and the protocol. Seven wrong answers and six needless failures were still open. Each fix had added a case.
+
+## Where the copy is seen
+
+| Design | Verdict |
+|---|---|
+| Mount the copy over the project, in a private namespace | Every path would stay the same. But pods and many clusters allow no user namespaces, and an overlay cannot both freeze a folder's names and pass new files down. Not built. |
+| Copy, but keep the working directory | `open("config.yaml")` and `sh prep.sh` would read the edit. Not built. |
+| Copy one folder, read-only, with `--project` and `--include` | This was the prototype, of 22 lines. It breaks `Path(__file__).parents[1] / "demo.txt"`, which is our own README, and every job that writes a log. Root ignores the modes, so its writes would vanish with the copy. |
+| **Mirror the whole file system: copies in the project, and links everywhere else** | `..` works, a message is mended by cutting off a prefix, and Python's own search path says what the project is. |
+
+A project that is too large is not refused, since a job in a home folder is common. The walk goes outwards, and links what it has not reached.
+
+A copy takes the first free place of its project, and not a name from its hash. Hugging Face's `datasets` keys its cache by absolute paths, and would tokenize again after each edit.
+
+## Writes
+
+Copying files back at the end loses the appends of all machines but one, and fills `/tmp` with a job's caches. So Python's writes are made on the originals. Other programs' are copied back, which is all that can be done for them.
+A restarted job must see its own files and not the user's new ones, and only a record can tell those apart. Without one, `open(log, "a" if exists(log) else "w")` empties the log at each requeue.
+
+## What is still compared
+
+The prototype gave up on files that are named by an absolute path, which 0.2.0 refused. `--set config=$PWD/a.yaml` is how batch scripts are written, so that would have been a new wrong answer. `project/outside.py` compares them, with no guess at their kind.
+It refuses a small index that grows, which 0.2.0 allowed, until `.meshcutignore` declares it.
+
+- Leading such reads into the copy would be kinder. But a file that a subprocess has just rewritten at that path would then be read stale, in silence.
+- Comparing the trial's program with the run's needs no list of files. But NumPy rounds constants differently on a login node, and a late batch does not show in it.
+
+The run's key has the hash of the job's modules, as before, and not of the whole copy. Otherwise a log in the working directory would set two standbys apart.
+
+## Which process
+
+`train` with a path compares outcomes: a fork of the caller, with its modules as they are, against a fresh process. That replaces the comparison of globals, which refused a filled cache. It also samples late batches, at numbers that double.
+A setting that shows only between two samples is missed. The call is then exactly the command, which is what the manual says it is.
+
+`open` imports a file once. Three of its four rows in the list of bugs came from running the file again.
+
+Observers and `batch` took turns across threads by reading `/proc/self/task/*/wchan`, to guess whether an observer was waiting for the loop. On one thread there is nothing to guess. The price is that an observer cannot wait for the loop at all, and that `open` makes no batch ahead.
+
+`run.call` hashed whatever a function could reach, to guess whether to trace it again. It now traces at each call and compares the graphs. For the GRPO example that takes 100 ms of processor time, where the hash took 0.5 ms and a whole round 26 ms. A function under `jax.jit` has declared JAX's own contract, and costs nothing.
+
+## Older cases
+
+Every case of the deleted tests is in `tests/project/` or `tests/api/`. These end otherwise now:
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| A configuration, a file that is run by its path, or a module with a computed name is edited | Refused | The submitted text is trained. |
+| A file is created while the job is queued | Sometimes refused | The job does not see it. |
+| An index among data grows | Accepted | It is frozen, or refused, unless declared. |
+| A global that the job does not use is assigned to | Refused | Accepted. |
+| A module is edited between two calls of `open` | Imported again | Refused until it is reloaded. |
+| `module_imported_late_is_not_frozen` waits for a marker beside the job | It sees the marker | It waits out its own limit, and gives the right sum. |
