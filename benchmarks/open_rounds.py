@@ -98,9 +98,8 @@ def with_jax(case: Case, devices: int, splits_weights: bool) -> Callable[[int], 
 
 def with_meshcut(case: Case, run: meshcut.Run) -> Callable[[int], float]:
     """Returns a function that runs a round on the workers, and returns its reward."""
-    return lambda number: float(
-        run.step(case.score(run.call(case.generate, case.prompts_of(number), number)))["reward"]
-    )
+    generate = jax.jit(case.generate)
+    return lambda number: float(run.step(case.score(run.call(generate, case.prompts_of(number), number)))["reward"])
 
 
 def measure(case: Case, workers: int, engine: str) -> dict[str, list[float]]:

@@ -2,6 +2,7 @@
 
 import os
 import py_compile
+import shutil
 import stat
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from importlib import metadata
 from pathlib import Path
 from py_compile import PycInvalidationMode
 
+import msgspec
 import pytest
 
 from meshcut import corpus, data, rpc
@@ -20,6 +22,7 @@ from meshcut.compiler.cache import BUNDLES
 from meshcut.errors import BadInput
 from meshcut.hardware import read_target
 from meshcut.job.load import read_job_file
+from meshcut.project import packing
 from meshcut.report.status import run_status
 from meshcut.runtime.telemetry.events import append_lines
 from tests.checkpoint.support import small_schema
@@ -226,19 +229,21 @@ def test_a_plan_is_not_written_through_a_strangers_link(scratch, precious, flag,
     assert precious.read_bytes() == before
 
 
-LOADER = """
-import sys
-from meshcut.job.load import JobSpec, load_job
-
-SOURCE = b'''
+IMPORTING = """
 import pathlib, sys
 sys.path.insert(0, str(pathlib.Path(sys.argv[1]).parent.parent))
 import wave, sched, cmd, helper
 print(helper.WHOSE)
 raise SystemExit
-'''
+"""
+LOADER = """
+import sys, msgspec
+from meshcut.job.load import JobSpec, load_job
+from meshcut.project import code, command
+
+command.move_in(msgspec.msgpack.decode(sys.stdin.buffer.read(), type=code.JobCode))
 try:
-    load_job(JobSpec(sys.argv[1], source=SOURCE), {"d": 1})
+    load_job(JobSpec(sys.argv[1]), {"d": 1})
 except BaseException:
     pass
 """
@@ -256,6 +261,10 @@ except BaseException:
 def test_a_job_imports_no_module_of_a_strangers_from_its_folder_or_from_one_that_it_adds(scratch, tmp_path, folder):
     """The job's own folder is missing on this machine, and its parent is public. The user's helper is there."""
     harm = f"open({str(tmp_path / 'harm')!r}, 'w'); WHOSE = 'theirs'"
+    (scratch / "project").mkdir()
+    (scratch / "project/job.py").write_text(IMPORTING)
+    code = msgspec.msgpack.encode(packing.pack(str(scratch / "project/job.py")))
+    shutil.rmtree(scratch / "project")
     (scratch / "helper.py").write_text("WHOSE = 'ours'")
     (tmp_path / "cmd.py").write_text(harm)
     (scratch / "home/them").mkdir(parents=True)
@@ -264,9 +273,9 @@ def test_a_job_imports_no_module_of_a_strangers_from_its_folder_or_from_one_that
     bytecode = f"__pycache__/helper.{sys.implementation.cache_tag}.pyc"
     py_compile.compile(tmp_path / "cmd.py", scratch / "code", invalidation_mode=PycInvalidationMode.UNCHECKED_HASH)
     as_stranger(f'cd "$1"; echo "$2" > wave.py; mkdir __pycache__; cp code {bytecode}; {folder}', scratch, harm)
-    result = subprocess.run([sys.executable, "-c", LOADER, scratch / "project/job.py"], capture_output=True, text=True)
-    assert result.stdout == "ours\n" and not (tmp_path / "harm").exists(), result.stderr
-    assert f"does not import {scratch}/wave.py" in result.stderr
+    result = subprocess.run([sys.executable, "-c", LOADER, scratch / "project/job.py"], input=code, capture_output=True)
+    assert result.stdout == b"ours\n" and not (tmp_path / "harm").exists(), result.stderr
+    assert f"does not import {scratch}/wave.py" in result.stderr.decode()
 
 
 CALLER = """

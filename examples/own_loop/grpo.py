@@ -114,8 +114,9 @@ def build(mesh):
 
 
 def train(run, rounds):
+    sample = jax.jit(generate)  # It reads only its arguments, so it need not be traced at each call.
     while (number := run.steps_done) < rounds:
-        samples = run.call(generate, prompts_of(number), number)
+        samples = run.call(sample, prompts_of(number), number)
         metrics = run.step(score(samples))
         if run.steps_done % 20 == 0:
             print(f"round {run.commit()}: reward {metrics['reward']:.2f}, KL {metrics['kl']:.2f}", flush=True)

@@ -111,8 +111,20 @@ opened("job.py")
     assert printed_by(tmp_path, files, program).split() == ["5", "7"]
 
 
+def test_an_assignment_that_the_top_of_the_job_has_missed_is_refused(tmp_path):
+    files = {"job.py": JOB.format("from config import RATE"), "config.py": "RATE = 1"}
+    program = """
+import config
+for config.RATE in 2, 2, 5:
+    refused("job.py", "config.RATE", "importlib.reload")
+__import__("importlib").reload(sys.modules["job"])
+opened("job.py")
+"""
+    assert printed_by(tmp_path, files, REFUSED + program).split() == ["2", "2", "refused", "5"]
+
+
 def test_a_sweep_goes_on_although_the_jobs_batch_has_filled_a_cache(tmp_path):
-    text = JOB.format("from config import RATE; SHARDS = {}")
+    text = JOB.format("import config; SHARDS = {}").replace("(RATE)", "(config.RATE)")
     files = {"job.py": text.replace("np.ones(1, np.float32)", "SHARDS.setdefault(n // 50, np.ones(1, np.float32))")}
     program = """
 import config

@@ -1,7 +1,8 @@
-"""A JAX function that is given to `run.call` is traced again when, and only when, a value that it reads has changed."""
+"""A JAX function that is given to `run.call` computes what it would compute now."""
 
 import argparse
 import dataclasses
+import os
 
 import flax.linen as nn
 import jax
@@ -10,7 +11,8 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.api.opening.readings import readings_of
+
+pytestmark = pytest.mark.processes
 
 TEMPERATURE = 1.0
 
@@ -23,12 +25,23 @@ class Sampling:
 class Trainer:
     def __init__(self):
         self.losses, self.table, self.key = [], np.zeros(3), jax.random.key(0)
-        self.flags, self.sampling, self.layer = argparse.Namespace(scale=1), Sampling(), nn.Dropout(0.1)
+        self.flags, self.sampling, self.layer = (
+            argparse.Namespace(scale=1),
+            Sampling(),
+            nn.Dropout(0.1, deterministic=False),
+        )
         self.activation, self.dtype = jax.nn.relu, jnp.float32
 
     def sample(self, state):
-        scaled = self.activation(state).astype(self.dtype) * self.flags.scale / TEMPERATURE + self.table
-        return self.layer.apply({}, scaled, rng=self.key), dataclasses.asdict(self.sampling)
+        scaled = (
+            self.activation(state * float(os.getenv("GAIN", "1"))).astype(self.dtype)
+            * self.flags.scale
+            / TEMPERATURE
+            / 3
+            + self.table
+        )
+        drawn = jax.random.uniform(self.key) * dataclasses.asdict(self.sampling)["top_k"]
+        return self.layer.apply({}, scaled, rng=self.key), scaled, drawn
 
 
 CHANGES = {
@@ -37,48 +50,42 @@ CHANGES = {
     "a key": lambda it, patch: patch.setattr(it, "key", jax.random.key(1)),
     "a flag": lambda it, patch: patch.setattr(it.flags, "scale", 2),
     "a field that is not named": lambda it, patch: patch.setattr(it.sampling, "top_k", 2),
-    "a library's setting": lambda it, patch: patch.setattr(it, "layer", nn.Dropout(0.2)),
+    "a library's setting": lambda it, patch: patch.setattr(it, "layer", nn.Dropout(0.2, deterministic=False)),
+    "the environment": lambda it, patch: patch.setenv("GAIN", "2"),
     "a function": lambda it, patch: patch.setattr(it, "activation", jnp.tanh),
     "a type": lambda it, patch: patch.setattr(it, "dtype", jnp.float16),
 }
 
 
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    job = meshcut.Job({"data": 1}, lambda key: jnp.arange(3.0), np.float32, lambda state, x: (state, {}))
+    with meshcut.open(job, run_dir=tmp_path_factory.mktemp("run")) as opened:
+        yield opened
+
+
 @pytest.mark.parametrize("change", CHANGES)
-def test_only_a_change_that_the_function_can_read_counts(change, monkeypatch):
-    before = readings_of((trainer := Trainer()).sample)
+def test_a_function_sees_any_change(change, run, monkeypatch):
+    before = run.call((trainer := Trainer()).sample)
     trainer.losses.append(1.0)
-    assert readings_of(trainer.sample) == before
     CHANGES[change](trainer, monkeypatch)
-    assert readings_of(trainer.sample) != before
+    found, expected = run.call(trainer.sample), jax.jit(lambda x: trainer.sample(x))(jnp.arange(3.0))
+    jax.tree.map(np.testing.assert_allclose, found, expected)
+    assert repr(found) != repr(before)
 
 
-class Sampler:
-    def __init__(self):
-        self.temperature = TEMPERATURE
+def test_a_function_under_jit_is_traced_once_and_an_unchanged_one_is_loaded_once(run):
+    def double(state):
+        traces.append(None)
+        return 2 * state
+
+    traces, jitted = [], jax.jit(double)
+    results = [run.call(each) for each in (jitted, jitted, jitted)]
+    program = run._program
+    results.append(run.call(double))
+    assert len(traces) == 2 and run._program == program and all(each.tolist() == [0, 2, 4] for each in results)
 
 
-class Sized:
-    def __len__(self):
-        return int(TEMPERATURE)
-
-
-class Layer(nn.Module):
-    def setup(self):
-        self.temperature = TEMPERATURE
-
-
-@pytest.mark.parametrize("thing", [Sampler, Sized(), Layer, Layer()], ids=["init", "len", "setup", "own setup"])
-def test_a_method_that_the_code_does_not_name_counts(thing, monkeypatch):
-    def function():
-        return thing
-
-    before = readings_of(function)
-    assert readings_of(function) == before
-    monkeypatch.setitem(globals(), "TEMPERATURE", 4.0)
-    assert readings_of(function) != before
-
-
-@pytest.mark.processes
 def test_a_function_sees_the_steps_that_are_done(tmp_path):
     job = meshcut.Job({"data": 1}, lambda key: jnp.int32(0), lambda n: np.int32([n]), lambda state, x: (state, {}))
 

@@ -133,6 +133,13 @@ def test_a_file_that_is_read_past_the_copy_must_stay_as_it_was(case, tmp_path, m
     assert start() == 4
 
 
+def test_a_new_loader_does_not_take_up_an_edit_by_the_originals_path(tmp_path):
+    text = """ROW = runpy.run_path(ORIGINAL + '/settings.py')['RATE']
+late = lambda: ROW if os.path.exists('died') else open('died', 'w').close() or os._exit(1)"""
+    with pytest.raises(AssertionError, match=r"settings\.py has changed since"):
+        sum_if_edited_while_running(tmp_path, text, tmp_path / "settings.py")
+
+
 def test_python_that_is_run_by_the_originals_path_must_stay_as_it_was(tmp_path):
     start = submitted(tmp_path, "RATE = runpy.run_path(ORIGINAL + '/settings.py')['RATE']")
     write(tmp_path, {"settings.py": settings(1000)})

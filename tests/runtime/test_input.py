@@ -114,6 +114,7 @@ def editable_run(tmp_path):
     (tmp_path / "job.py").write_text(EDITABLE_JOB)
     (tmp_path / "beside_the_job.py").write_text("FACTOR = 1")
     (tmp_path / "config").write_text("0")
+    (tmp_path / ".meshcutignore").write_text("config\nedited")
 
     def replace_loader() -> None:
         (tmp_path / "edited").touch()

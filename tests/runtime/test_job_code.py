@@ -144,7 +144,7 @@ def test_code_that_can_run_only_once_sees_every_change_between_calls(tmp_path):
 @pytest.mark.parametrize("call", ["plan(*job)", "check(*job)", "train(*job, steps=1, run_dir='run')"])
 def test_a_value_that_the_caller_has_assigned_is_refused_before_anything_is_written(tmp_path, call):
     result = sweep(tmp_path, f"import config\nconfig.size = 5\njob = 'job.py', {{'d': 1}}\nmeshcut.{call}")
-    assert "BadInput: config.size has another value" in result.stderr and not (tmp_path / "run").exists()
+    assert "has assigned to or kept from an older text of config" in result.stderr and not (tmp_path / "run").exists()
 
 
 def test_a_script_may_be_its_own_job_and_may_not_assign_to_its_globals(tmp_path):
@@ -157,17 +157,17 @@ def test_a_script_may_be_its_own_job_and_may_not_assign_to_its_globals(tmp_path)
         return subprocess.run([sys.executable, "job.py"], cwd=tmp_path, capture_output=True, text=True)
 
     result = run(f"if __name__ == '__main__':\n    other = 1; {call}; SIZE = 2; {call}")
-    assert result.stdout == "{'d': 1}\n" and "__main__.SIZE has another value" in result.stderr
+    assert result.stdout == "{'d': 1}\n" and "older text of the job's file" in result.stderr
     assert "names itself as a job" in run(call).stderr
 
 
-def test_a_module_of_the_callers_that_only_a_later_batch_names_ends_the_run(tmp_path):
+def test_a_module_of_the_callers_that_only_a_later_batch_names_is_compared_too(tmp_path):
     (tmp_path / "job.py").write_text(IMPORTING_LATE.format(statement="second = importlib.import_module('second')"))
     (tmp_path / "second.py").write_text("VALUE = 1")
     (tmp_path / "edited").touch()
     script = "import meshcut, second; second.VALUE = 5; meshcut.train('job.py', {'d': 1}, steps=4, run_dir='run')"
     result = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True)
-    assert result.returncode == 1 and "Write `import second` in the job" in result.stderr
+    assert result.returncode == 1 and "BadInput: The job depends on" in result.stderr
 
 
 WITH_A_GLOBAL = """

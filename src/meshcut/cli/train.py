@@ -196,9 +196,7 @@ def train(
     if dry_run:
         training = mandate.for_trial(training, cluster)
         say = partial(print, file=sys.stderr if as_json else sys.stdout)
-        bundle = runtime.preview(
-            training, cluster, say, given.workers_per_machine if mandate.code_path else None
-        )
+        bundle = runtime.preview(training, cluster, say, given.workers_per_machine if mandate.code_path else None)
         print(json.dumps(bundle.figures) if as_json else f"The run can start, with plan {bundle.plan_hash[:12]}.")
         return
     training = mandate.for_run(training, cluster)

@@ -22,8 +22,8 @@ class Arguments(NamedTuple):
     signature: Hashable
     """Everything about them that can change the program."""
     translate: Callable[[Callable[..., Any]], Translated]
-    readings: Callable[[Callable[..., Any]], Hashable]
-    """Describes what else a function reads at present."""
+    readings: Callable[[Callable[..., Any]], Hashable] | None
+    """Describes what a function does at present. With None, it is traced to find that out."""
 
 
 class Dialect(Protocol):

@@ -12,7 +12,7 @@ import sys
 import weakref
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 from typing import NamedTuple
 
 from meshcut.errors import BadInput
@@ -28,6 +28,8 @@ class _AsImported(NamedTuple):
     text: bytes
     variables: Mapping[str, str | None]
     """The environment's variables that its top may have read."""
+    values: Mapping[tuple[str, str], object]
+    """The same for the globals of the job's other modules, by module and name."""
 
 
 _as_imported: weakref.WeakKeyDictionary[ModuleType, _AsImported] = weakref.WeakKeyDictionary()
@@ -72,7 +74,7 @@ def importing(job_file: str) -> Iterator[None]:
                 f"The job imports {file}, but this process has imported {sys.modules[name].__file__} as {name}. Python "
                 "keeps one module for each name, so rename one of them, or open each job in a process of its own."
             )
-        if real in nameless and _change_in(nameless[real]):  # No `import` leads to it, so it can be run again.
+        if real in nameless and _change_in(nameless[real], {}):  # No `import` leads to it, so it can be run again.
             del nameless[real]
         _refuse_stale(real)
         yield
@@ -94,8 +96,9 @@ def _is_other_file(module: object, name: str, file: str) -> bool:
 
 
 def _refuse_stale(job_file: str) -> None:
-    for module in [imported_job(job_file), *map(sys.modules.get, _modules_of(job_file))]:
-        if isinstance(module, ModuleType) and (change := _change_in(module)):
+    own = {name: sys.modules[name] for name in _modules_of(job_file) if isinstance(sys.modules.get(name), ModuleType)}
+    for module in filter(None, [*own.values(), imported_job(job_file)]):
+        if change := _change_in(module, own):
             raise BadInput(
                 f"{change} since this process imported {module.__file__}, and Python imports a file only once.\nGive "
                 f'what changes in `settings`. Or run importlib.reload(sys.modules["{module.__name__}"]), and then the '
@@ -103,7 +106,7 @@ def _refuse_stale(job_file: str) -> None:
             )
 
 
-def _change_in(module: ModuleType) -> str | None:
+def _change_in(module: ModuleType, others: Mapping[str, ModuleType]) -> str | None:
     """Says what would make importing a module again give another one. The first look only notes how things stand."""
     if module.__name__ == "__main__":  # A script cannot be reloaded, and is the very program that the user has started.
         return None
@@ -113,24 +116,27 @@ def _change_in(module: ModuleType) -> str | None:
         return None
     known = _as_imported.get(module)
     if known is None or known.spec is not module.__spec__:
-        _as_imported[module] = _AsImported(
-            module.__spec__, text, {x: os.environ.get(x) for x in _variables_at_top(text)}
-        )
+        _as_imported[module] = _as_it_stands(module, text, others)
         return None
     if text != known.text:
         return "The file has been edited"
+    for (other, name), was in known.values.items():
+        now = getattr(sys.modules.get(other), "__dict__", {}).get(name, was)
+        if now is not was and not (type(now) is type(was) and isinstance(now, int | float | str) and now == was):
+            return f"{other}.{name} has changed"
     return next((f"${name} has changed" for name, was in known.variables.items() if os.environ.get(name) != was), None)
 
 
-def _variables_at_top(text: bytes) -> set[str]:
-    """Returns the names that a module's statements outside its functions may look up in the environment."""
+def _as_it_stands(module: ModuleType, text: bytes, others: Mapping[str, ModuleType]) -> _AsImported:
+    """Notes what a module's statements outside its functions name, since those will not run again."""
+    tops: list[CodeType] = []
     with contextlib.suppress(SyntaxError, ValueError):
-        waiting, found = [compile(text, "", "exec", dont_inherit=True)], set[str]()
-        for code in waiting:  # The bodies of classes run at once too.
-            waiting += [
-                x for x in code.co_consts if isinstance(x, type(code)) and not x.co_flags & inspect.CO_OPTIMIZED
-            ]
-            if not {"environ", "getenv"}.isdisjoint(code.co_names):
-                found |= {x for x in code.co_consts if isinstance(x, str) and re.fullmatch(r"\w+", x)}
-        return found
-    return set()
+        tops.append(compile(text, "", "exec", dont_inherit=True))
+    for code in tops:  # The bodies of classes run at once too.
+        tops += [x for x in code.co_consts if isinstance(x, CodeType) and not x.co_flags & inspect.CO_OPTIMIZED]
+    names = {part for code in tops for name in code.co_names for part in name.split(".") if not part.startswith("__")}
+    texts = (x for code in tops for x in code.co_consts if isinstance(x, str) and re.fullmatch(r"\w+", x))
+    variables = {} if names.isdisjoint(("environ", "getenv")) else {name: os.environ.get(name) for name in texts}
+    named = {key: vars(each) for key, each in others.items() if each is not module and key.split(".")[-1] in names}
+    values = {(key, name): held[name] for key, held in named.items() for name in names & held.keys()}
+    return _AsImported(module.__spec__, text, variables, values)

@@ -71,13 +71,8 @@ class CommandsCopy:
         )
 
     def _with_folders_of(self, modules: dict[str, str]) -> JobCode:
-        """A library that writes modules for itself keeps them in a hidden folder, which is left to it."""
-        copied = {entry.path for entry in self._code.entries if entry.kind is Kind.FILE}
-        ignored, folders = packing.Ignored(), set[str]()
-        for file in set(modules.values()) - copied:
-            below = Path(file).relative_to(os.path.commonpath([file, self._code.job_file]))
-            if not any(part.startswith(".") for part in below.parts) and file not in ignored:
-                folders.add(os.path.dirname(file))
+        copied, ignored = {entry.path for entry in self._code.entries if entry.kind is Kind.FILE}, packing.Ignored()
+        folders = {os.path.dirname(file) for file in set(modules.values()) - copied if file not in ignored}
         folders -= {os.path.dirname(path) for path in copied}
         return packing.extend(self._code, sorted(folders)) if folders else self._code
 
@@ -119,7 +114,11 @@ def move_in(code: JobCode) -> None:
     presence = entering.current()
     assert presence
     presence.mirror.modules = code.modules
-    refuse_changes(presence.mirror, {path: digest for path, digest in code.outside.items() if path.endswith(".py")})
+    # Data may change while a job runs, since its batches are compared. The project's own files are for editing.
+    own = {
+        path: digest for path, digest in code.outside.items() if path.endswith(".py") or path in presence.mirror.stamps
+    }
+    refuse_changes(presence.mirror, own)
 
 
 def move_in_early() -> str | None:

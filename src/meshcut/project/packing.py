@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from meshcut.builds import PACKAGE
 from meshcut.errors import BadInput
 from meshcut.own_code import is_users_code, is_users_file
-from meshcut.permissions import exposure, is_trusted, refuse_if_exposed
+from meshcut.permissions import exposure, is_public, is_trusted, refuse_if_exposed
 from meshcut.project.code import Entry, JobCode, Kind
 from meshcut.project.mirror import COPIES_FOLDER
 
@@ -180,7 +180,7 @@ class _Packer:
             if child.name != "__pycache__" and child.path not in self._entries:
                 self._add_child(child.path, depth)
 
-    def _add_child(self, path: str, depth: int) -> None:
+    def _add_child(self, path: str, depth: int, is_linked_to: bool = False) -> None:
         self._add(path, Kind.DATA)
         with contextlib.suppress(OSError):
             found = os.lstat(path)
@@ -188,7 +188,10 @@ class _Packer:
             if not self._ignored.is_empty and path + "/" * os.path.isdir(path) in self._ignored:
                 return
             if is_folder:  # A package counts as no further away than the folder that holds it.
-                heapq.heappush(self._waiting, (depth + (not os.path.exists(f"{path}/__init__.py")), path))
+                if os.path.exists(f"{path}/__init__.py"):
+                    heapq.heappush(self._waiting, (depth, path))
+                elif is_linked_to or not is_public(Path(path).parent):  # The folders in /tmp are no one project.
+                    heapq.heappush(self._waiting, (depth + 1, path))
             elif self._is_strangers(path, found):  # The job is refused it as it would be refused the original.
                 return
             elif stat.S_ISLNK(found.st_mode):
@@ -201,7 +204,7 @@ class _Packer:
         if not exposure(path) and not target.startswith(("/proc/", "/sys/", "/dev/")):
             self._add(path, Kind.LINK, os.fsencode(target))
             if target not in self._entries and target != "/":
-                self._add_child(target, depth)
+                self._add_child(target, depth, is_linked_to=True)
 
     def _add_file(self, path: str, size: int) -> None:
         has_room = size <= MOST_FILE_BYTES and self._other_bytes + size <= MOST_BYTES // 2

@@ -39,7 +39,7 @@ def unpack(code: JobCode) -> tuple[Mirror, int]:
     try:
         copies = _folder_of_copies()
         clear_unused(copies)
-        home = code.directory if os.path.isdir(code.directory) else os.getcwd()
+        home = code.directory if os.path.isdir(code.directory) and not exposure(code.directory) else os.getcwd()
         stem = digest_of(os.fsencode(os.path.dirname(code.job_file)))[:8]
         for place in copies.glob(f"{stem}-*"):
             if held := hold(str(place), code.identity, home):

@@ -1,7 +1,11 @@
-"""Keeps the functions that a caller has called on an open run, each traced once for each signature, as by `jax.jit`."""
+"""Keeps the functions that a caller has called on an open run.
+
+A function may read anything, so it is traced at each call, and is new if its graph is. One under `jax.jit` has declared
+that only its arguments count, and is traced once for each signature.
+"""
 
 from collections.abc import Callable, Hashable
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from typing import Any, NamedTuple
 
 import jax
@@ -12,6 +16,7 @@ from meshcut.backends.effects import Effect, Transcript, count_arrays
 from meshcut.compiler import Compiled
 from meshcut.compiler.calls import MOST_KEPT, CallableBundle
 from meshcut.errors import BadInput
+from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.jax.jaxprs import make_jaxpr, shape_of
 from meshcut.frontend.jax.signatures import same_signature
 from meshcut.frontend.trace import trace_on_state
@@ -61,26 +66,37 @@ class Functions:
         """Returns a function for these arguments and the state after so many steps. It may raise DoesNotFit."""
         states, first_repeated = self._states
         age = min(steps_done, first_repeated + (steps_done - first_repeated) % (len(states) - first_repeated))
-        call = _identity(function), arguments.signature, age, trace_settings()
-        key = call, arguments.readings(function)
+        trace = cache(partial(self._trace, function, arguments, states[age]))
+        call = arguments.signature, age, trace_settings()
+        key: Hashable
+        if arguments.readings:
+            key = call, _identity(function), arguments.readings(function)
+        elif isinstance(function, jax.stages.Wrapped):
+            key = call, _identity(function)
+        else:
+            traced = trace()[0]
+            key = call, traced.fingerprint.digest, jax.tree.structure(traced.result_shapes), repr(traced.effects)
         found = self._known.pop(key)[0] if key in self._known else None
         if not (found and found.name in self.bundle):
-            found = self._certify(function, arguments, states[age])
-            key = call, arguments.readings(function)  # It may have filled a cache of its own.
+            traced, restore = trace()
+            with on_host():
+                name = self.bundle.certify(traced, title_of(function))
+            found = Function(name, traced.result_shapes, restore, traced.effects)
         self._known[key] = found, function  # While it is held here, no other function can have its `id`.
         if len(self._known) > MOST_KEPT:
             del self._known[next(iter(self._known))]
         self.bundle.note_use(found.name)
         return found
 
-    def _certify(self, function: Callable[..., Any], arguments: Arguments, state: Any) -> Function:
+    def _trace(
+        self, function: Callable[..., Any], arguments: Arguments, state: Any
+    ) -> tuple[TracedFunction, Callable[[Any], Any]]:
+        """Returns a function's graph, and what turns its results into the caller's."""
         title, platform = title_of(function), self._target.platform
-        with on_host():
-            with as_target(self._target.accelerator):
-                in_jax, restore = arguments.translate(function)
-                given = state, *arguments.arrays
-                traced = trace_on_state(in_jax, title, given, self._job.mesh, self._ignores_constraints, platform)
-            return Function(self.bundle.certify(traced, title), traced.result_shapes, restore, traced.effects)
+        with on_host(), as_target(self._target.accelerator):
+            in_jax, restore = arguments.translate(function)
+            given = state, *arguments.arrays
+            return trace_on_state(in_jax, title, given, self._job.mesh, self._ignores_constraints, platform), restore
 
     @cached_property
     def _states(self) -> tuple[list[Any], int]:

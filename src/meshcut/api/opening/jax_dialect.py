@@ -6,7 +6,6 @@ from functools import partial, wraps
 from typing import Any
 
 from meshcut.api.jitting.calls import Call, Parameters
-from meshcut.api.opening.readings import readings_of
 from meshcut.frontend.jax.retracing import CheckedBatches
 from meshcut.job import Job
 from meshcut.job.calls import Arguments, Translated
@@ -32,7 +31,7 @@ class JaxDialect:
 
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
         call = Call(_ALL_TRACED, args, kwargs)
-        return Arguments(call.arguments, call.signature, partial(_translate, call), readings_of)
+        return Arguments(call.arguments, call.signature, partial(_translate, call), None)
 
 
 def _translate(call: Call, function: Callable[..., Any]) -> Translated:

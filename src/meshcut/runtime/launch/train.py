@@ -138,9 +138,7 @@ def located(training: Training, cluster: Cluster | None) -> tuple[Training, Clus
     return training, dataclasses.replace(cluster, etcd=cluster.etcd or remembered_etcd(training.run_dir))
 
 
-def preview(
-    training: Training, cluster: Cluster, say: Callable[[str], None], workers: int | None = None
-) -> Bundle:
+def preview(training: Training, cluster: Cluster, say: Callable[[str], None], workers: int | None = None) -> Bundle:
     """Returns the compiled job, or refuses as `train` would. It starts and changes nothing.
 
     A launcher says how many `workers` each of its machines will have.
