@@ -242,9 +242,9 @@ def test_an_observer_that_uses_the_run_is_refused_at_once(method, tmp_path):
         if event["event"] == "step":
             getattr(run, method)()
 
-    with pytest.raises(meshcut.BadInput, match="An observer cannot"):
-        with meshcut.open(job_of(lambda n: np.int32([1])), run_dir=tmp_path, observers=[observe]) as run:
-            run.step()
+    run = meshcut.open(job_of(lambda n: np.int32([1])), run_dir=tmp_path, observers=[observe])
+    with pytest.raises(meshcut.BadInput, match="An observer cannot"), run:
+        run.step()
     assert run.result.committed_step == 1
 
 

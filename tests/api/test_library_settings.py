@@ -49,9 +49,8 @@ def test_a_setting_is_refused_although_the_build_needs_the_value_of_a_jax_array(
 @pytest.mark.parametrize("row", ["n > END", "n > 9 and np.get_printoptions()['precision']", "n == 99 and END"])
 def test_a_setting_that_shows_only_in_a_late_batch_is_refused(tmp_path, row):
     (tmp_path / "job.py").write_text(JOB.format("END = decimal.getcontext().prec").replace("(ROW)", f"({row})"))
-    with decimal.localcontext(prec=50), np.printoptions(precision=3):
-        with pytest.raises(meshcut.BadInput, match="has told a library"):
-            meshcut.train(tmp_path / "job.py", {"x": 1}, steps=100, run_dir=tmp_path / "run")
+    with decimal.localcontext(prec=50), np.printoptions(precision=3), pytest.raises(meshcut.BadInput, match="has told"):
+        meshcut.train(tmp_path / "job.py", {"x": 1}, steps=100, run_dir=tmp_path / "run")
 
 
 def test_a_job_that_is_random_in_any_process_is_accepted(tmp_path):

@@ -145,7 +145,8 @@ class Run:
         """Returns `function(state, *args, **kwargs)`, computed on the workers. The state stays as it is.
 
         For a PyTorch job, the function takes the model in place of the state. It is planned and certified at its first
-        call with each signature, and again if it computes something else by then. If it raises DoesNotFit or BadInput, the run can go on.
+        call with each signature, and again if it computes something else by then. If it raises DoesNotFit or BadInput,
+        the run can go on.
         """
         if not callable(function):
             raise BadInput(f"run.call was given a {type(function).__name__}. Give a function of the state.")
