@@ -1,5 +1,6 @@
 """`meshcut submit --hosts`, against real SSH servers."""
 
+import contextlib
 import dataclasses
 import json
 import math
@@ -113,10 +114,12 @@ def test_it_says_which_host_lacks_what_and_changes_nothing(hosts):
             return run.refusal()
 
     shutil.copy(JOB, hosts.disk)
-    (hosts.folder / "b" / "job.py").write_text("# An older one.")
     assert "d: gives no answer" in refusal("a,d")
     assert "a, b: cannot run /no/python" in refusal("a,b", "--python", "/no/python")
-    assert f"a: lacks {hosts.disk}/job.py" in (said := refusal("a,b,c")) and "b: has another version" in said
+    (hosts.disk / "work").mkdir()
+    with contextlib.chdir(hosts.disk / "work"):
+        assert f"a, b: lacks {hosts.disk}/work" in refusal("a,b,c")
+    (hosts.disk / "work").rmdir()
     for name in "ab":
         shutil.copy(JOB, hosts.folder / name)
     assert "only 2 answer" in refusal("a,b,d", "--min-workers", 2)
@@ -124,13 +127,12 @@ def test_it_says_which_host_lacks_what_and_changes_nothing(hosts):
 
 
 @needs_hosts
-def test_a_coordinator_with_another_version_of_a_helper_module_is_refused(hosts, tmp_path):
+def test_a_coordinator_with_another_version_of_a_helper_module_trains_the_submitted_one(hosts, tmp_path):
     for name in ("disk", "a", "b"):
         (hosts.folder / name / "job.py").write_text("from model import build")
-        (hosts.folder / name / "model.py").write_text(JOB.read_text() + "# An older one." * (name == "b"))
-    with submit(tmp_path / "run", "--ssh", hosts.ssh, "--hosts", "a,b,c", job=hosts.disk / "job.py") as run:
-        assert f"hosts:\n  b: has another version of {hosts.disk}/model.py" in run.refusal()
-    assert not (tmp_path / "run").exists()
+        (hosts.folder / name / "model.py").write_text(JOB.read_text() if name == "disk" else "raise KeyError")
+    with submit(tmp_path / "run", "--ssh", hosts.ssh, "--hosts", "a,b,c", job=hosts.disk / "job.py", steps=2) as run:
+        assert run.result()["committed_step"] == 2
 
 
 @needs_hosts

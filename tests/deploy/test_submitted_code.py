@@ -74,6 +74,7 @@ def test_a_pod_trains_the_submitted_text(place, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path / "project")
     flags = "--mesh", "data=1,model=1", "--steps", 1, "--run-dir", tmp_path / "run", "--kubernetes", "--image", "x"
     said = meshcut("submit", "job.py", *flags, *["--volume", os.getcwd()] * (place == "volume"), "--dry-run")
+    meshcut("init", tmp_path / "run")
     _, job = yaml.safe_load_all(said[said.index("# Written") :])
     (container,) = job["spec"]["template"]["spec"]["containers"]
 
@@ -89,7 +90,7 @@ def test_a_pod_trains_the_submitted_text(place, tmp_path, monkeypatch):
     own = {"JOB_COMPLETION_INDEX": "0", "POD_IP": "127.0.0.1", "NODE_NAME": "n"}
     own["PYTHONPATH"] = f"{tmp_path}/lib:{tmp_path}/site-packages"
     command, folder = [sys.executable, *container["command"][1:], *arguments], container.get("workingDir", "../image")
-    pod = subprocess.run(command, cwd=folder, env=os.environ | own, capture_output=True, text=True)
+    pod = subprocess.run(command, cwd=folder, env=os.environ | own, capture_output=True, text=True, timeout=120)
     assert pod.returncode == 0 and meshcut_json("status", tmp_path / "run")["committed_step"] == 1, pod.stderr
 
 

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.session import LEAST_DATASET
 from meshcut.model_folder import ModelFolder
+from meshcut.project.entering import original_of
 
 PREPROCESSING_FILES = (
     *("tokenizer*", "vocab*", "merges.txt", "special_tokens_map.json", "added_tokens.json", "*.model", "*.spm"),
@@ -73,7 +74,7 @@ class Preprocessing:
         if not (module := sys.modules.get("transformers.tokenization_utils_base")):
             return []
         found = Snapshot(self._roots, most_items=LEAST_DATASET).instances(module.PreTrainedTokenizerBase)
-        return [each for each in found if each.name_or_path == name or Path(each.name_or_path).absolute() == top]
+        return [each for each in found if each.name_or_path == name or Path(original_of(each.name_or_path)) == top]
 
 
 def _saved(tokenizer: Any) -> dict[str, bytes]:
@@ -120,7 +121,7 @@ def _without_tokenizer(files: Mapping[str, bytes], reason: str) -> ModelFolder:
 def _folder_of(name: str, model: Any, weights: Sequence[str]) -> Path | None:
     """Returns the folder that a model's name stands for. The job may have chosen the cache and the revision."""
     if os.path.isdir(name):
-        return Path(os.path.abspath(name))
+        return Path(original_of(name))
     for folder in (folder for file in weights for folder in Path(file).parents):
         published = Published.at(folder)
         if published and published.repository == name and not published.subfolder:

@@ -19,7 +19,7 @@ from meshcut.checkpoint import Checkpoint, Etcd, Run, Storage, storage_of
 from meshcut.data.answers import parse_answers
 from meshcut.errors import BadInput, require_utf8
 from meshcut.job.hashes import DataRecord
-from meshcut.job.jax_settings import JaxSettings, callers_settings
+from meshcut.job.jax_settings import callers_settings
 from meshcut.plain_numbers import convert_fields
 from meshcut.project.code import JobCode
 from meshcut.project.entering import copy_of

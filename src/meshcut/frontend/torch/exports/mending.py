@@ -19,6 +19,7 @@ from meshcut.frontend.torch.exports.trained import Differs, Trained
 from meshcut.frontend.torch.folder import NotAView, saved_folder
 from meshcut.frontend.torch.preprocessing import Published
 from meshcut.model_folder import ModelFolder
+from meshcut.project.entering import as_data
 
 _NARROW = (torch.float16, torch.bfloat16)
 """A loader that keeps no tensor wide in float16 keeps none in bfloat16, which has the range of float32."""
@@ -155,7 +156,7 @@ def _source_of(base: Any, files: list[str]) -> tuple[str, Published | None]:
         return os.path.dirname(files[0]) if files else "", None
     name = str(base.name_or_path or "")
     if os.path.isdir(name):
-        return name if os.path.isabs(name) else os.path.realpath(name), None
+        return as_data(name if os.path.isabs(name) else os.path.realpath(name)), None
     places = (Published.at(Path(file).parent) for file in files)
     return name, next((each for each in places if each and each.repository == name), None)
 
