@@ -139,7 +139,7 @@ def train(
     started_at, mandate = time.time() - process_age_s(), Mandate.take()
     if submitted := submitted_code().unpacked():  # This machine may have the file elsewhere, or not at all.
         given = dataclasses.replace(given, job=Path(submitted.job_file))
-    copy_for_good(str(given.job), submitted)
+    copy_for_good(str(given.job), submitted).refuse_changes()
     mesh = given.mesh_sizes()
     training = runtime.Training(
         job=given.job,

@@ -40,6 +40,10 @@ class CommandsCopy:
         self._code, self._presence, self._reads = code, presence, reads
         self._is_complete = bool(code.hash)
 
+    def refuse_changes(self) -> None:
+        """Raises BadInput if a file that a submitted job has read past its copy is not as it was."""
+        refuse_changes(self._presence.mirror, self._code.outside)
+
     def complete(self) -> JobCode:
         """Returns the copy with all that this process has learnt from building the job.
 
@@ -87,7 +91,7 @@ def copied(job_file: str, submitted: JobCode | None = None) -> Iterator[Commands
     with contextlib.ExitStack() as stack:
         mirror, lock = unpacking.unpack(code)
         stack.callback(_release, mirror, lock, os.getpid())
-        refuse_changes(mirror, code.outside)
+        _refuse_own_changes(mirror, code)
         presence = stack.enter_context(entering.using(mirror))
         stack.enter_context((reads := Reads(presence)).noted())
         os.environ[COPY_VARIABLE] = mirror.place
@@ -106,7 +110,7 @@ def copy_for_good(job_file: str, submitted: JobCode | None = None) -> CommandsCo
 
 def move_in(code: JobCode) -> None:
     """Has this process, which only builds the job and makes its batches, live in a copy from now on."""
-    if _commands:  # A dry run builds the job for its other meshes itself.
+    if _commands:
         return
     presence = entering.current()
     if not (presence and presence.mirror.identity == code.identity):
@@ -114,11 +118,7 @@ def move_in(code: JobCode) -> None:
     presence = entering.current()
     assert presence
     presence.mirror.modules = code.modules
-    # Data may change while a job runs, since its batches are compared. The project's own files are for editing.
-    own = {
-        path: digest for path, digest in code.outside.items() if path.endswith(".py") or path in presence.mirror.stamps
-    }
-    refuse_changes(presence.mirror, own)
+    _refuse_own_changes(presence.mirror, code)
 
 
 def move_in_early() -> str | None:
@@ -137,12 +137,19 @@ def give_back(mirror: Mirror, quiet_s: float = 0.0) -> None:
         logger.info("What the job has written stays in %s for now: %s", mirror.prefix, error)
 
 
+def _refuse_own_changes(mirror: Mirror, code: JobCode) -> None:
+    """Data may change while a job runs, since its batches are compared. Its code and its settings may not."""
+    own = (path for path in code.outside if path.endswith(".py") or path in mirror.stamps)
+    refuse_changes(mirror, {path: code.outside[path] for path in own})
+
+
 def _live_in(mirror: Mirror) -> None:
     def give_back_steadily() -> None:
         while True:
             time.sleep(GIVE_BACK_EVERY_S)
             give_back(mirror, GIVE_BACK_EVERY_S / 2)
 
+    atexit.register(_for_good.close)
     _show_own_paths()
     presence = _for_good.enter_context(entering.using(mirror))
     presence.go_in()

@@ -4,6 +4,7 @@ While that code runs, the working directory, `sys.executable`, PATH and PYTHONPA
 back out in between, so the paths in its flags mean what the user has typed. A batch loader stays inside.
 """
 
+import atexit
 import contextlib
 import os
 import shutil
@@ -140,6 +141,7 @@ def enter_as_started() -> None:
     """Is called as the copy's own `python` starts. That keeps the directory and the variables which it was given."""
     with contextlib.suppress(OSError):  # The copy is gone if its command has ended.
         if not _present:
+            atexit.register(_for_good.close)
             _for_good.enter_context(using(Mirror.at(os.path.dirname(sys.prefix))))._depth = 1
 
 

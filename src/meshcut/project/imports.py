@@ -32,8 +32,8 @@ class CopyFinder:
         try:
             yield
         finally:
-            sys.meta_path.remove(self)
-            sys.path_hooks.remove(self.finder_for)
+            sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not self]
+            sys.path_hooks[:] = [hook for hook in sys.path_hooks if hook != self.finder_for]
             sys.path[:] = [each for each in sys.path if not self._mirror.holds(str(each))]
             self._forget_folders()
 

@@ -22,6 +22,7 @@ from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import going_on_from
 from meshcut.job.target_devices import on_host
+from meshcut.project.command import copied
 from meshcut.runtime.config import ParentCommit, Program
 from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.launch.beginning import Beginning
@@ -174,6 +175,12 @@ def certify_smaller(program: Program, encoded_recipe: bytes, orders: Iterable[Pl
         assert program.code
         return build_from_file(replace(program.job, mesh=mesh), program.code)
 
+    assert program.code
+    with copied(program.code.job_file, program.code):
+        yield from _certify_each(program, recipe, build, orders)
+
+
+def _certify_each(program: Program, recipe: Recipe, build: Build, orders: Iterable[PlanOrder]) -> Iterator[Certified]:
     for order in orders:
         try:
             with on_host(), going_on_from(leaf.name for leaf in program.bundle.state):
