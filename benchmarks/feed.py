@@ -8,6 +8,7 @@ It needs meshcut[datasets,grain].
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -21,7 +22,6 @@ import numpy as np
 from meshcut.data import Examples, Feed, Stream, TokenFiles
 from meshcut.data.cursor import Cursor
 from meshcut.data.reading import Reading
-from meshcut.runtime import read_events
 
 LANES, DOCUMENTS_A_LANE = 4, 120_000
 JOB = """
@@ -44,19 +44,29 @@ def time_resumes(folder: Path, late: int) -> None:
     (job := folder / "code" / "job.py").parent.mkdir()
     job.write_text(JOB)
 
-    def train(first: int, steps: int) -> tuple[float, float]:
-        run_dir, began_at = folder / f"run-{first}", time.time()
-        flags = ["--mesh=data=1", f"--set=folder={folder}", f"--steps={steps}", f"--run-dir={run_dir}", "--rehearsal"]
-        subprocess.run([sys.executable, "-m", "meshcut.cli", "train", job, *flags], check=True, capture_output=True)
-        times = (event["time"] for event in read_events(run_dir) if event["event"] == "step")
-        return next(each for each in times if each > began_at) - began_at, time.time() - began_at
+    def start(first: int, steps: int) -> subprocess.Popen[bytes]:
+        flags = ["--mesh=data=1", f"--set=folder={folder}", f"--steps={steps}", f"--run-dir={folder}/run-{first}"]
+        command = [sys.executable, "-m", "meshcut.cli", "train", str(job), *flags, "--rehearsal"]
+        return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def seconds_to_a_step(first: int, steps: int) -> float:
+        """Stops the command soon after that step, since the audit goes on to read all earlier batches."""
+        with open(folder / f"run-{first}" / "events.jsonl") as events:
+            events.seek(0, os.SEEK_END)
+            began_at, command = time.time(), start(first, steps)
+            while '"event":"step"' not in (line := events.readline()):
+                assert line or command.poll() is None, "the command has failed"
+                time.sleep(0 if line else 0.01)
+        seconds = time.time() - began_at
+        command.terminate()
+        command.wait()
+        return seconds
 
     for first in (10, late):
-        print(f"{first:,} steps took {train(first, first)[1]:.1f} s", flush=True)
+        assert start(first, first).wait() == 0
     for more in (1, 2, 3):
         for first in (10, late):
-            to_step_s, whole_s = train(first, first + more)
-            print(f"after step {first:,}: first step at {to_step_s:.1f} s, audited at {whole_s:.1f} s", flush=True)
+            print(f"the first step after {first:,}: {seconds_to_a_step(first, first + more):.1f} s", flush=True)
 
 
 def batches_of(feed: Feed, rows: slice = slice(None)) -> Iterator[Any]:

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from meshcut.data import Examples, Feed, Stream, TokenFiles, cursor
+from meshcut.data import Examples, Feed, Stream, TokenFiles, cursor, reader
 from meshcut.data.cursor import Cursor
 from meshcut.data.placing import for_shapes
 from meshcut.data.reading import Reading
@@ -79,7 +79,7 @@ def test_a_late_resume_reads_little_of_each_lane(shuffle):
     run = Run().train(build, 300, machines=2)
     Counted.yielded = 0
     run.train(build, 301, machines=2)
-    assert Counted.yielded < 4 * 3 * 64  # The last window, the next one, and a little that is read ahead.
+    assert Counted.yielded < 4 * 4 * 64  # The last window, the next one, and what is read ahead, of 75 windows.
     assert len(set(run.rows())) == 301 * 64
 
 
@@ -89,6 +89,20 @@ def test_a_state_that_gives_other_records_is_not_trusted_and_catching_up_is_prog
     with Reading(feed, run.cursors.now, progress.append).batch(20):
         assert sorted(np.asarray(feed(20))) == list(range(20 * 64, 21 * 64))
     assert progress.count(True) == 20 * 64
+
+
+@pytest.mark.parametrize(("room", "is_read_again"), [(1 << 20, False), (1 << 10, True)])
+def test_a_recovery_takes_the_last_rows_of_a_stream_that_has_no_state_from_memory(room, is_read_again, monkeypatch):
+    monkeypatch.setattr(reader, "KEPT_BYTES", room)
+    feed, cursors, progress = Feed(in_lanes(list), batch_size=8), [Cursor()], []
+    reading = Reading(feed, Cursor(), progress.append)
+    for step in [*range(30), *range(20, 40)]:
+        reading.go_on_from(cursors[step]) if step == 20 else None
+        with reading.batch(step) as made:
+            assert sorted(np.asarray(feed(step))) == list(range(8 * step, 8 * step + 8))
+        cursors[step + 1 :] = [cursors[step].after([made.reached()])]
+    assert any(progress) == is_read_again
+    assert cursors[-1] == Run().train(lambda: Feed(in_lanes(list), batch_size=8), 40).cursors.now
 
 
 def test_the_shapes_of_a_late_batch_cost_no_reading():
@@ -162,6 +176,7 @@ def test_shuffles_follow_the_runs_seed(tmp_path):
 
 def test_a_commit_has_room_for_the_cursor_whatever_the_streams_save(monkeypatch):
     monkeypatch.setattr(cursor, "MOST_STATE_BYTES", 40)
+    monkeypatch.setattr(cursor, "MOST_EARLIER_STATE_BYTES", 40)
 
     def build():
         return Feed(in_lanes(lanes=16), batch_size=640)

@@ -158,6 +158,17 @@ def test_a_feed_that_a_function_calls_is_not_moved_and_may_not_change():
         run.train(lambda: build(3), 9, may_change=True)
 
 
+@pytest.mark.parametrize("step", [2, 3, 4, 5])
+def test_a_function_may_call_a_feed_of_streams_or_a_schedule_through_its_stages(step):
+    def build():
+        stream = Stream(lambda lane, lanes: NUMBERS[lane::lanes], lanes=2, shuffle=True)
+        feed = Feed({"a": stream, "b": Examples(NUMBERS + 5000)}, batch_size={0: 4, 4: 8})
+        schedule = Schedule({0: Examples(NUMBERS, 2), 4: Examples(NUMBERS, 3)})
+        return lambda n: joined(feed(n), schedule(n))
+
+    assert_equal(Run().train(build, step).train(build, 8, may_change=True).batches, plainly(build(), range(8)))
+
+
 def test_place_is_not_for_a_function():
     with pytest.raises(BadInput, match="plain function"):
         Run().train(lambda: FUNCTIONS["wrapped"](Examples(NUMBERS, 2)), 1, place={"data": "start"})

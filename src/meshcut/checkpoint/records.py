@@ -399,7 +399,7 @@ class Parent(NamedTuple):
 
     def with_cursor(self, cursor: Cursor) -> "Parent":
         """Returns the record of a fork that begins at a cursor."""
-        return self._replace(places=(), encoded_cursor=msgspec.msgpack.encode(cursor.to_store()))
+        return self._replace(places=(), encoded_cursor=msgspec.msgpack.encode(cursor))
 
 
 class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):

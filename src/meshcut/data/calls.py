@@ -20,7 +20,7 @@ def uncalled(sources: Iterable[Source]) -> list[Called]:
 
     def is_callable(source: Source) -> bool:
         is_of_batches = isinstance(source, Stream) and source.lanes == 1 and not source.is_shuffled
-        return bool(source.batch_size or is_of_batches) and not source.is_in_a_feed
+        return bool(source.batch_size or is_of_batches) and not (source.is_in_a_feed or source.is_in_a_schedule)
 
     return [Called(each.order_hash, each.rows_a_call) for each in sources if is_callable(each) and not each.start]
 

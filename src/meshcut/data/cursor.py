@@ -14,8 +14,9 @@ from msgspec.structs import replace
 
 MOST_CALLED = 4096
 """A commit has room for this many `Called`. A function that keeps making sources loses the oldest."""
-MOST_STATE_BYTES = 1 << 17
-"""A stored cursor keeps no more of its streams' own states, since a commit must fit in one request to etcd."""
+MOST_STATE_BYTES, MOST_EARLIER_STATE_BYTES = 1 << 19, 1 << 16
+"""A commit must fit in one request to etcd. So its cursor keeps no more of the streams' own states than the first of
+these, and the two that serve only for checks no more than the second."""
 
 
 class Bookmark(msgspec.Struct, frozen=True, array_like=True):
@@ -143,11 +144,10 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
             return self
         return replace(self, sources=self.sources | news, called=furthest([*self.called, *called]))
 
-    def to_store(self) -> "Cursor":
-        """Returns the cursor with no more bookmarks than a commit has room for. The smallest ones stay."""
+    def to_store(self, room: int) -> "Cursor":
+        """Returns the cursor with no more than so many bytes of bookmarks. The smallest ones stay."""
         places = (place for standing in self.sources.values() for place in standing.places.values())
         sizes = sorted(len(place.bookmark.state) for place in places if place.bookmark)
-        room = MOST_STATE_BYTES
         for size in sizes:
             room -= size
             if room < 0:
@@ -184,8 +184,10 @@ class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def to_store(self) -> "Cursors":
         """Returns them with no more bookmarks than a commit has room for."""
-        undone = Cursor(sources=self.undone).to_store().sources
-        return Cursors(self.step, self.now.to_store(), self.first.to_store(), undone)
+        undone = Cursor(sources=self.undone).to_store(MOST_EARLIER_STATE_BYTES).sources
+        return Cursors(
+            self.step, self.now.to_store(MOST_STATE_BYTES), self.first.to_store(MOST_EARLIER_STATE_BYTES), undone
+        )
 
 
 def find_misread(reports: Mapping[str, Reached]) -> tuple[str, str, str] | None:

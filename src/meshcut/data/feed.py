@@ -124,10 +124,20 @@ class Feed:
             source.note_call()
         block = placing.calling_block()
         if block and not block.feed:
-            stages = [stage for stage in self.stages if stage.first <= step]
-            facts = [(x.first, x.batch_size, x.length, repr(sorted(x.weights.items()))) for x in stages]
-            orders = [{name: source.order_hash for name, source in stage.sources.items()} for stage in stages]
-            block.note(hash_record([facts, orders]), stages[-1].batch_size or 1, step, None)
+            orders = [
+                (stage, order) for stage, order in zip(self.stages, self._orders, strict=True) if stage.first <= step
+            ]
+            for stage, order in orders:
+                block.note(order, stage.batch_size or 1, step - stage.first if stage is orders[-1][0] else 0, None)
+
+    @functools.cached_property
+    def _orders(self) -> list[int]:
+        """For each stage, a hash of that stage and all before it."""
+        orders = [0]
+        for stage in self.stages:
+            sources = {name: (str(stage.weights[name]), source.order_hash) for name, source in stage.sources.items()}
+            orders.append(hash_record([stage.first, stage.batch_size, stage.length, sources], orders[-1]))
+        return orders[1:]
 
     @functools.cached_property
     def _reader_from(self) -> Callable[[int], Reader]:

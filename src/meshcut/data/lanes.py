@@ -8,6 +8,7 @@ has changed. A shuffle stays inside a window of records, so no buffer has to be 
 import abc
 import itertools
 import logging
+import time
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ from meshcut.data import packing
 from meshcut.data.cursor import Bookmark, Place
 from meshcut.data.records import count_rows, detached, digests_of_rows, hash_record, joined
 from meshcut.data.sources import Streamed
-from meshcut.errors import DataFault
+from meshcut.errors import DataFault, MeshcutError
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +31,10 @@ MOST_STATE_BYTES = 1 << 16
 """A larger state, even when it is compressed, is not kept."""
 STATE_BYTES_A_RECORD = 32
 """A large state is saved less often, so that it costs no more than this."""
+MOST_RECORDS_CHECKED, MOST_CHECKING_S = 64, 0.5
+"""A check before a run reads a stream again until it has passed both of these."""
+CALLED = "the Stream"
+"""The name of one that a function calls."""
 _END = object()
 
 
@@ -37,12 +42,25 @@ class StreamChanged(DataFault):
     """A lane does not give the records that led to its place."""
 
     def __init__(self, name: str) -> None:
-        self.name = name
-        super().__init__(
-            f'"{name}" does not give the records that the run has read from it. Each pass must give the same ones '
-            f"whenever it is read. Put the data back, or say where it goes on, with --place {name}=keep, "
-            f"{name}=start or {name}=N."
-        )
+        rule = "Each pass must give the same ones whenever it is read."
+        advice = f"Put the data back, or say where it goes on, with --place {name}=keep, {name}=start or {name}=N."
+        subject, advice = ("A Stream", "") if name == CALLED else (f'"{name}"', f" {advice}")
+        super().__init__(f"{subject} does not give the records that the run has read from it. {rule}{advice}")
+
+
+class TooFar(MeshcutError):
+    """A lane has to be read from its start, and that takes too long for a check."""
+
+
+def impatient() -> Callable[[bool], None]:
+    """Returns the `on_progress` of a check before a run, which raises TooFar. The loaders then make that check."""
+    began_at, count = time.monotonic(), itertools.count()
+
+    def give_up_if_far(is_behind: bool) -> None:
+        if is_behind and next(count) > MOST_RECORDS_CHECKED and time.monotonic() - began_at > MOST_CHECKING_S:
+            raise TooFar
+
+    return give_up_if_far
 
 
 @dataclass(frozen=True)

@@ -14,12 +14,15 @@ from meshcut.data.cursor import Cursor, Form, Place, Standing
 from meshcut.data.lanes import BatchLane, Lane, RecordLane, Track
 from meshcut.data.mixture import Stage
 from meshcut.data.placing import tell_progress
-from meshcut.data.records import detached
+from meshcut.data.records import bytes_in, detached
 from meshcut.data.sources import Indexed, Source, Streamed
 from meshcut.errors import DataFault
 
-RECENT_PLACES = 64
+RECENT_PLACES = 1024
 """A lane can go back this many batches without starting from the cursor."""
+KEPT_BYTES = 1 << 27
+"""A reader keeps this much of the recent rows of streams that have no state, so that a recovery need not read them
+from their start."""
 
 
 def carried_over(name: str, place: Place, form: Form, source: Source) -> Place:
@@ -72,6 +75,11 @@ class Reader:
         known = {(name, lane): x for name, each in cursor.sources.items() for lane, x in each.places.items()}
         lanes = self._lanes.items() if is_same_chain else ()
         self._lanes = {key: lane for key, lane in lanes if key in known and lane.has_been_at(known[key])}
+
+    @property
+    def kept_bytes_a_lane(self) -> int:
+        """Each open lane's share of `KEPT_BYTES`."""
+        return KEPT_BYTES // max(len(self._lanes), 1)
 
     def stage_of(self, step: int) -> Stage:
         """Returns the stage that a batch is in."""
@@ -134,16 +142,19 @@ class _Follower:
     def __init__(self, reader: Reader, name: str, lane: int) -> None:
         self._reader, self._name, self._number = reader, name, lane
         self._recent: dict[int, tuple[Place, Form]] = {}
+        """The places before recent batches."""
+        self._kept: dict[int, tuple[list[Any], Place, int]] = {}
+        """What `read` has returned for recent batches, with its size."""
+        self._kept_bytes = 0
         self._open: tuple[int, Lane] | None = None
         """The lane, with the batch that it stands before."""
-        self._last: tuple[int, list[Any], Place] | None = None
         self._lock = threading.Lock()
 
     def read(self, step: int) -> tuple[list[Any], Place]:
         """Returns a batch's rows of this lane, and the place after them, which lacks a bookmark that is not new."""
         with self._lock:
-            if self._last and self._last[0] == step:
-                return self._last[1:]
+            if step in self._kept:
+                return self._kept[step][:2]
             stage, lane = self._reader.stage_of(step), self.go_to(step)
             before = lane.place(step)
             rows = self._take(lane, stage, step)
@@ -151,10 +162,19 @@ class _Follower:
             self._open, self._recent[step + 1] = (step + 1, lane), (place, lane.track.source.form)
             if len(self._recent) > RECENT_PLACES:
                 del self._recent[next(iter(self._recent))]
+            room = 0 if place.bookmark else self._reader.kept_bytes_a_lane
             if place.bookmark == before.bookmark and step in self._recent:
                 place = replace(place, bookmark=None)
-            self._last = (step, rows, place) if stage.batch_size else None  # The job may change a whole batch.
+            if stage.batch_size:  # The job may change a whole batch.
+                self._keep(step, rows, place, room)
             return rows, place
+
+    def _keep(self, step: int, rows: list[Any], place: Place, room: int) -> None:
+        """Keeps a batch's rows, and earlier ones as far as there is room."""
+        size = sum(map(bytes_in, rows)) if room else 0
+        self._kept[step], self._kept_bytes = (rows, place, size), self._kept_bytes + size
+        while len(self._kept) > 1 and (self._kept_bytes >= room or len(self._kept) > RECENT_PLACES):
+            self._kept_bytes -= self._kept.pop(next(iter(self._kept)))[2]
 
     def has_been_at(self, place: Place) -> bool:
         """Returns whether the lane has recently stood at a place."""
@@ -166,7 +186,7 @@ class _Follower:
 
     def go_to(self, step: int) -> Lane:
         """Returns the lane before a batch. Until that has been read, an error leaves no lane open."""
-        nearest = max((each for each in self._recent if each <= step), default=None)
+        nearest = step if step in self._recent else max((each for each in self._recent if each <= step), default=None)
         place, form = self._reader.origin(self._name, self._number, step) if nearest is None else self._recent[nearest]
         lane = self._open[1] if self._open and self._open[0] == nearest and not self._open[1].is_disturbed else None
         self._open = None
@@ -237,8 +257,8 @@ class Draw:
             width, slots = len(self._names) // self.stage.sources[name].lanes, self._slots[name]
             records, self._places[name][row // width] = self._reader.lane(name, row // width).read(self.step)
             self._of_lanes |= zip(slots[slots // width == row // width].tolist(), records, strict=True)
-        is_shared = self.stage.batch_size and not self.stage.length  # A collator may change what it is given.
-        return detached(self._of_lanes[row]) if is_shared else self._of_lanes[row]
+        record = self._of_lanes[row]
+        return detached(record) if self.stage.batch_size else record  # The lane keeps it, and a collator may change it.
 
     def reached(self, fingerprint: Callable[[Source], int]) -> dict[str, Standing]:
         """Returns the places after the batch: those of indexed sources, and of the lanes that have been read."""

@@ -9,6 +9,7 @@ reached = made.reached()
 
 import contextlib
 import functools
+import itertools
 import secrets
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -91,7 +92,8 @@ class Reading:
 
     def _require_same_records(self, feed: Feed, name: str) -> None:
         standing = self.cursor.sources.get(name)
-        if standing and standing.fingerprint not in (None, *map(self._fingerprint, feed.sources_of(name))):
+        known = itertools.chain([None], map(self._fingerprint, feed.sources_of(name)))
+        if standing and standing.fingerprint not in known:
             raise DataFault(f'"{name}" has other records than it had before. Its files must stay the same.')
         self._checked.add(name)
 

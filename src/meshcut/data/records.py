@@ -18,6 +18,7 @@ from meshcut.nests import in_order_of, leaves_in, map_nests
 from meshcut.rows import Rows
 
 _NUMBERS = (int, float, np.number, np.bool_)
+_OBJECT_BYTES, _UNKNOWN_BYTES = 128, 1 << 20
 
 
 def is_list_of_numbers(value: Any) -> bool:
@@ -50,6 +51,17 @@ def _copy_of_leaf(leaf: Any) -> Any:
 
 def _is_tensor(leaf: Any) -> bool:
     return "torch" in sys.modules and isinstance(leaf, sys.modules["torch"].Tensor)
+
+
+def bytes_in(record: Any) -> int:
+    """Returns about how much memory a record takes. An object that cannot tell counts as a large one."""
+    if hasattr(record, "nbytes"):
+        return int(record.nbytes) + _OBJECT_BYTES
+    if is_list_of_numbers(record):
+        return _OBJECT_BYTES + 40 * len(record)
+    if isinstance(record, Mapping | list | tuple):
+        return _OBJECT_BYTES + sum(map(bytes_in, record.values() if isinstance(record, Mapping) else record))
+    return sys.getsizeof(record) if isinstance(record, int | float | str | bytes | None) else _UNKNOWN_BYTES
 
 
 def hash_record(record: Any, seed: int = 0) -> int:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from meshcut.data.cursor import Cursor, Place, Standing
 from meshcut.data.feed import UNNAMED, Feed
-from meshcut.data.lanes import StreamChanged
+from meshcut.data.lanes import StreamChanged, TooFar, impatient
 from meshcut.data.reader import Reader, advanced, carried_over, unproven
 from meshcut.data.sources import Source, Streamed
 from meshcut.errors import BadInput, DataFault
@@ -22,20 +22,11 @@ MOST_NOTES = 8
 
 
 class Resumption:
-    """The places with which a feed goes on after a commit.
+    """The places with which a feed goes on after a commit. `fingerprints` returns those of a name's sources."""
 
-    `fingerprints` returns those of all the sources that have a name, and `on_progress` is as for a lane.
-    """
-
-    def __init__(
-        self,
-        feed: Feed,
-        step: int,
-        fingerprints: Callable[[str], set[int]] | None = None,
-        on_progress: Callable[[bool], None] | None = None,
-    ) -> None:
-        self._feed, self._step, self._on_progress = feed, step, on_progress
-        self._fingerprints = functools.cache(fingerprints or functools.partial(fingerprints_of, feed))
+    def __init__(self, feed: Feed, step: int, fingerprints: Callable[[str], set[int]]) -> None:
+        self._feed, self._step = feed, step
+        self._fingerprints = functools.cache(fingerprints)
         self._names = list(dict.fromkeys(name for stage in feed.stages for name in stage.sources))
         self.next_sources: dict[str, Source] = {}
         """The source from which each name's next rows come."""
@@ -95,24 +86,26 @@ class Resumption:
             return False
         return standing.fingerprint == IN_DOUBT or standing.fingerprint not in self._fingerprints(name)
 
-    def _has_other_lanes(self, name: str, cursor: Cursor) -> bool:
+    def _has_other_lanes(self, name: str, cursor: Cursor, on_progress: Callable[[bool], None] | None = None) -> bool:
         """Returns whether a lane does not lead to its place. That takes little reading if the stream has a state."""
         source, standing = self.next_sources.get(name), cursor.sources.get(name)
         if not (standing and isinstance(source, Streamed)) or standing.form != source.form:
             return False
-        reader = Reader(self._feed.stages, cursor, self._on_progress)
+        reader = Reader(self._feed.stages, cursor, on_progress)
         first = next(steps.start for _, steps in reader.spans(name, self._step, 2**63))
         try:
             for lane in (lane for lane, place in standing.places.items() if place.digest):
                 reader.open_lane(name, lane, first)
-        except StreamChanged:
-            return True
+        except (StreamChanged, TooFar) as outcome:
+            return isinstance(outcome, StreamChanged)
         return False
 
     def require_unchanged(self, cursor: Cursor, names: Iterable[str], reads_lanes: bool) -> None:
         """Refuses those of these sources whose records have changed."""
         changed = [
-            x for x in names if self._has_changed(x, cursor) or (reads_lanes and self._has_other_lanes(x, cursor))
+            x
+            for x in names
+            if self._has_changed(x, cursor) or (reads_lanes and self._has_other_lanes(x, cursor, impatient()))
         ]
         if changed:
             raise BadInput("\n".join(self._explain(name, cursor.sources[name]) for name in changed[:MOST_NOTES]))

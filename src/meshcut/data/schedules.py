@@ -37,6 +37,8 @@ class Schedule:
         self.stages: dict[int, Any] = {at: x.among(own) if x in own else x for at, x in self._given.items()}
         is_of_sources = len(own) == len(self._given) and not any(source.start for source in own)
         self.feed = OfSources(self.stages, own) if is_of_sources else None
+        for source in own if is_of_sources else ():
+            source.is_in_a_schedule = True
 
     def __call__(self, step: int) -> Any:
         if self.feed:

@@ -37,7 +37,8 @@ class Source(abc.ABC):
     """The function of the user's with which `assemble` makes a batch, if there is one."""
     is_for_evaluation = False
     """Whether a PyTorch job evaluates on it. A resume may change such a source."""
-    is_in_a_feed = False
+    is_in_a_feed = is_in_a_schedule = False
+    """Whether a Feed, or a Schedule of sources, has it. A function that calls those is known by their stages."""
     start: Offset | None = None
     """Where its calls begin, if `starting` has said so."""
 

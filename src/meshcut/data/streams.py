@@ -10,6 +10,7 @@ import numpy as np
 
 from meshcut.corpus import hash_dataset, is_from_grain
 from meshcut.data.cursor import Cursor, Offset, Place, Standing
+from meshcut.data.lanes import CALLED
 from meshcut.data.mixture import Stage
 from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, open_plainly
 from meshcut.data.reader import Reader
@@ -119,18 +120,18 @@ class Stream(Streamed):
 
     @functools.cached_property
     def order_hash(self) -> int:
-        return self._beginning[1]
+        return self.hash_records() if self.is_in_a_feed and not self.gives_batches else self._beginning[1]
 
     def __call__(self, step: int) -> Any:
         step, offset = int(step), self.offset_of(int(step))
         is_moved = offset.offset and step >= offset.offset_from
-        ((batch,), _) = self._reader_for(offset if is_moved else None).lane("the Stream", 0).read(step)
+        ((batch,), _) = self._reader_for(offset if is_moved else None).lane(CALLED, 0).read(step)
         return batch
 
     @functools.cached_property
     def _reader_for(self) -> Callable[[Offset | None], Reader]:
         """Returns what reads the stream for a function whose calls begin at an offset."""
-        name, whole = "the Stream", self.of_batches
+        name, whole = CALLED, self.of_batches
         stages = [Stage(0, {name: whole}, {name: Fraction(1)}, None)]
 
         def reader(offset: Offset | None) -> Reader:

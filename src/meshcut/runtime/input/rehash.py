@@ -3,7 +3,6 @@
 Its argument is an in-memory file that holds a `Request`, which it replaces by an `Answer`.
 """
 
-import itertools
 import os
 import sys
 import time
@@ -13,7 +12,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from meshcut.data.lanes import StreamChanged
+from meshcut.data.lanes import StreamChanged, TooFar, impatient
 from meshcut.data.reading import Reading, feed_of
 from meshcut.data.sources import Source, recording_sources
 from meshcut.errors import MeshcutError
@@ -26,9 +25,6 @@ from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.os import processes
 from meshcut.runtime.os.streams import drop_unwritable_output
 from meshcut.runtime.protocol.coordinator.auditing import REPORT_EVERY_S
-
-MOST_RECORDS_REREAD, MOST_REREADING_S = 64, 0.5
-"""A check before the run reads a stream again until it has passed both of these."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -69,24 +65,13 @@ def main(file: Path) -> None:
 
 def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str | None:
     """Does what `hashing.compare_ends` does, but leaves it to the loaders to check a long stream that has no state."""
-    began_at, count = time.monotonic(), itertools.count()
-
-    def give_up_if_far(is_behind: bool) -> None:
-        if is_behind and next(count) > MOST_RECORDS_REREAD and time.monotonic() - began_at > MOST_REREADING_S:
-            raise _TooFar
-
+    on_progress = impatient() if record.cursors and feed_of(job.batch) else None
     try:
-        return hashing.compare_ends(
-            job, sources, record, give_up_if_far if record.cursors and feed_of(job.batch) else None
-        )
-    except _TooFar:
+        return hashing.compare_ends(job, sources, record, on_progress)
+    except TooFar:
         return None
     except StreamChanged as changed:
         return str(changed)
-
-
-class _TooFar(MeshcutError):
-    """A stream has to be read from its start, and that takes long."""
 
 
 def _audit(job: Any, record: DataRecord) -> str | None:
