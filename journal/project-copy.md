@@ -18,6 +18,8 @@ A project that is too large is not refused, since a job in a home folder is comm
 
 A copy takes the first free place of its project, and not a name from its hash. Hugging Face's `datasets` keys its cache by absolute paths, and would tokenize again after each edit.
 
+The first version showed its links. A review found that `os.walk` and `Path.rglob` then skip `data/train/` in silence if `data/` holds a script, and that an unsorted listing has another order on each machine's disk. So Python's listings hide the links and keep the order.
+
 ## Writes
 
 Copying files back at the end loses the appends of all machines but one, and fills `/tmp` with a job's caches. So Python's writes are made on the originals. Other programs' are copied back, which is all that can be done for them.

@@ -165,3 +165,30 @@ def test_messages_name_the_users_files_and_a_plan_is_the_same_from_a_copy(tmp_pa
     plan = meshcut.plan("job.py", {"d": 1})
     assert plan.plan_hash == support.meshcut_json("plan", "job.py", "--mesh", "d=1")["plan_hash"]
     assert plan.plan_hash[:12] in said and "meshcut-copies" not in plan.html()
+
+
+LISTING = """
+import glob, fsspec
+print([(top, names) for top, _, names in os.walk("data")], os.listdir("data"), glob.glob("data/**", recursive=True))
+print([str(x) for x in pathlib.Path().rglob("*.txt")], [(x.name, x.is_symlink()) for x in os.scandir("data")])
+print([x.rpartition("/data/")[2] for x in fsspec.filesystem("file").find("data")])
+shutil.copytree("data", saved := tempfile.mkdtemp() + "/saved", symlinks=True)
+print(sorted((x.name, x.is_symlink()) for x in pathlib.Path(saved).iterdir()))
+"""
+
+
+def test_a_walk_finds_the_data_behind_links_in_the_originals_order(tmp_path):
+    write(tmp_path, dict.fromkeys(["job.py", "data/prepare.py", *(f"data/{n * 7 % 20}.txt" for n in range(20))], ""))
+    write(tmp_path, {"data/train/a.txt": " " * 11_000_000, "data/b.txt": " " * 2_000_000, "data/valid/c.txt": ""})
+    write(tmp_path, {".meshcutignore": "data/later"})
+    (tmp_path / "data" / "own").symlink_to("train")
+    plain = [sys.executable, "-c", f"import os, pathlib, shutil, tempfile\n{LISTING}"]
+    done = run_in_copy(LISTING)
+    assert done.stdout == subprocess.check_output(plain, text=True) and "data/train/a.txt" in done.stdout, done.stderr
+
+
+def test_an_edit_of_what_a_program_has_written_earlier_stays(tmp_path):
+    write(tmp_path, {"job.py": ""})
+    code = """os.system('echo job > notes'); entering.current().mirror.give_back()
+os.system(f'sleep 0.05; echo edited > {ORIGINAL}/notes')"""
+    assert not run_in_copy(code).returncode and (tmp_path / "notes").read_text() == "edited\n"

@@ -13,6 +13,7 @@ mirror.py      such a copy on the disk, with the way from its paths to the origi
 entering.py    has this process run the job's code in the copy
 imports.py     imports from the copy, whatever path leads to a module
 writes.py      makes the job's writes on the originals
+listings.py    lists a copied folder as its original did
 modules.py     lists the job's own modules
 outside.py     notes the files that a job reads past its copy, so that a submitted job can compare them
 command.py     takes and completes a command's copy

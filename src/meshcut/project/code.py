@@ -28,7 +28,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     """The absolute path of the original, which need not be UTF-8."""
     kind: Kind
     content: bytes = b""
-    """A file's text, a link's absolute target, or the digest of a file that is left out."""
+    """A file's text, a folder's names in their order, a link's absolute target, or a left-out file's digest."""
     mode: int = 0
     modified_ns: int = 0
 

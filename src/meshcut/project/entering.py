@@ -13,6 +13,7 @@ import threading
 from collections.abc import Iterator
 
 from meshcut.project.imports import CopyFinder
+from meshcut.project.listings import listed_as_originals
 from meshcut.project.mirror import Mirror
 from meshcut.project.writes import Writes
 
@@ -82,7 +83,8 @@ def current() -> Presence | None:
 def using(mirror: Mirror) -> Iterator[Presence]:
     """Runs a block in which imports come from a copy, writes go to its originals, and `inside` enters it."""
     presence = Presence(mirror)
-    with presence.finder.installed(), Writes(mirror, lambda: presence.is_inside).installed():
+    writes = Writes(mirror, lambda: presence.is_inside)
+    with presence.finder.installed(), writes.installed(), listed_as_originals(mirror):
         _present.append(presence)
         try:
             yield presence

@@ -14,12 +14,12 @@ import stat
 import sys
 import time
 from dataclasses import dataclass, field
-from os import mkdir, rename, symlink, unlink  # These names keep Python's own functions when writes.py replaces them.
+from os import listdir, mkdir, rename, symlink, unlink  # These stay Python's own when this package replaces them.
 
 COPIES_FOLDER = "meshcut-copies"
 ABOUT_FILE = "about.json"
 
-_PREFIX = re.compile(rf"(?:/[^/\s\"']+)*?/{COPIES_FOLDER}-[^/\s]+/[^/\s]+/files(?=/)")
+_PREFIX = re.compile(rf"(?:/[^/\s\"':,]+)*?/{COPIES_FOLDER}-[^/\s]+/[^/\s]+/files(?=/)")
 
 
 @dataclass
@@ -35,8 +35,8 @@ class Mirror:
     """Where this machine has that directory. It differs in an image, which has the same files under its own."""
     ledger: str
     """A file in the user's cache that lists what the job has written, for its later starts and its other machines."""
-    folders: list[str]
-    """The folders whose names are frozen. Above them, the mirror has a link for each name."""
+    folders: dict[str, list[str]]
+    """The names in each copied folder. Above them, the mirror has a link for each name."""
     stamps: dict[str, list[int]]
     """The size and time of each file and link that the archive has put there."""
     cut: list[str]
@@ -87,7 +87,7 @@ class Mirror:
             if os.readlink(inner) == self.outer(inner):
                 return
         symlink(self.outer(inner), draft := os.path.join(self.place, f"link-{os.urandom(8).hex()}"))
-        if os.path.isdir(inner) and not os.path.islink(inner):
+        if os.path.isdir(inner) and stat.S_ISDIR(os.lstat(inner).st_mode):
             self.drop(inner)
         rename(draft, inner)
 
@@ -123,13 +123,14 @@ class Mirror:
         with contextlib.suppress(FileNotFoundError):
             found = os.lstat(inner)
             if stat.S_ISDIR(found.st_mode):
-                for name in set(os.listdir(inner)) - {"__pycache__"}:
+                for name in set(listdir(inner)) - {"__pycache__"}:
                     self.give_back(os.path.join(inner, name), quiet_s)
             elif self.stamps.get(inner[len(self.prefix) :]) != stamp_of(found):
                 if stat.S_ISLNK(found.st_mode):
                     self._give_back_link(inner)
                 elif stat.S_ISREG(found.st_mode) and not (quiet_s and found.st_mtime > time.time() - quiet_s):
                     self._give_back_file(inner)
+                    self.stamps[inner[len(self.prefix) :]] = stamp_of(found)
 
     def _give_back_link(self, inner: str) -> None:
         target, outer = os.readlink(inner), self.outer(inner)
@@ -143,6 +144,8 @@ class Mirror:
         if os.path.isfile(outer) and filecmp.cmp(inner, outer):
             return
         is_the_jobs = inner[len(self.prefix) :] in self.all_written()
+        if is_the_jobs and os.path.exists(outer) and os.stat(outer).st_mtime > os.stat(inner).st_mtime:
+            return  # The user or another machine has written it later.
         if os.path.exists(outer) and os.stat(outer).st_ctime > self.frozen_at and not is_the_jobs:
             outer += f".from-job-{int(self.frozen_at)}"
             if os.path.isfile(outer) and filecmp.cmp(inner, outer):

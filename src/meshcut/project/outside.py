@@ -24,6 +24,7 @@ from meshcut.project.mirror import Mirror, is_within
 from meshcut.project.packing import IGNORE_FILE, MOST_FILE_BYTES, Ignored
 from meshcut.project.unpacking import NOT_AS_SUBMITTED
 from meshcut.project.writes import WRITING
+from meshcut.storage import Medium, medium_of
 
 MOST_FILES = 500
 _OF_THE_MACHINE = ("/etc/", "/usr/lib/", "/usr/share/", "/usr/local/", "/proc/", "/sys/", "/run/", "/var/lib/")
@@ -86,8 +87,11 @@ class Reads:
             return
         found, path = os.stat(real), os.path.abspath(mirror.outer(os.path.abspath(path)))
         is_small, is_beside_copies = found.st_size <= MOST_FILE_BYTES, os.path.dirname(real) in mirror.folders
-        # A file that is younger than the command is the product of something that the job has started.
-        if not stat.S_ISREG(found.st_mode) or found.st_ctime > mirror.frozen_at or self._is_the_machines(real):
+        if not stat.S_ISREG(found.st_mode) or self._is_the_machines(real):
+            return
+        # A file that is younger than the command is the product of something that the job has started. A file server
+        # has a clock of its own, so all of its files count.
+        if found.st_ctime > mirror.frozen_at and medium_of(real) is not Medium.UNKNOWN:
             return
         if (is_small or is_beside_copies) and len(self._digests) < MOST_FILES and (path + real).isprintable():
             self._digests[path if os.path.realpath(path) == real else real] = digest_of_file(real)

@@ -169,14 +169,14 @@ class _Packer:
             return
         try:
             with os.scandir(folder) as listing:
-                children = sorted(listing, key=lambda child: child.name)
+                children = list(listing)
         except OSError:  # It stays a link, through which the job can reach what the user can.
             return
-        self._add(folder, Kind.FOLDER)
+        self._add(folder, Kind.FOLDER, os.fsencode("/".join(child.name for child in children)))
         self._cut.discard(folder)
         self._ignored.read(folder)
         self._names += len(children)
-        for child in children:
+        for child in sorted(children, key=lambda child: child.name):
             if child.name != "__pycache__" and child.path not in self._entries:
                 self._add_child(child.path, depth)
 

@@ -151,7 +151,7 @@ def _publish(code: JobCode, home: str, copies: Path, stem: str) -> tuple[Mirror,
 
 def _write_files(code: JobCode, home: str, place: str) -> None:
     entries = {entry.path: entry for entry in code.entries}
-    folders = [path for path, entry in entries.items() if entry.kind is Kind.FOLDER]
+    folders = {path: os.fsdecode(each.content).split("/") for path, each in entries.items() if each.kind is Kind.FOLDER}
     lists = list(code.cut), code.modules, list(code.search_path), list(code.outside)
     mirror = Mirror(place, code.identity, code.frozen_at, code.directory, home, _ledger(code), folders, {}, *lists)
     parents = {os.path.dirname(path) for path in entries} | {code.directory}

@@ -95,7 +95,7 @@ class Facts(msgspec.Struct, frozen=True):
     memory_bytes: int
     gpus: int
     paths: dict[str, str]
-    """Those that exist, each with a checksum if it is a file."""
+    """Those that exist. Earlier releases, which a survey must be able to read, gave each file a checksum."""
     media: dict[str, Medium]
     holdings: dict[str, Holding] = {}
     """What each of the question's run directories holds."""
@@ -137,13 +137,11 @@ def _facts(question: Question) -> Facts:
         reached_at = network_towards([Address(question.towards, 1)], None, None).advertise
     elif reached_at == "::1":  # Workers on loopback use IPv4.
         reached_at = LOOPBACK
-    address, versions, paths = question.address or reached_at, {}, {}
+    address, versions = question.address or reached_at, {}
     for package in PACKAGES:
         with contextlib.suppress(importlib.metadata.PackageNotFoundError):
             versions[package] = importlib.metadata.version(package)
-    for path in question.paths:
-        with contextlib.suppress(OSError):
-            paths[path] = "" if os.path.isdir(path) else checksum_of(Path(path).read_bytes())
+    paths = dict.fromkeys(filter(os.path.exists, question.paths), "")
     media = {path: medium_of(path) for path in question.run_dirs}
     has_etcd, gpus = bool(shutil.which("etcd")), len(list(Path("/dev").glob("nvidia[0-9]*")))
     boot, memory_bytes = Path("/proc/sys/kernel/random/boot_id").read_text(), psutil.virtual_memory().total
@@ -155,11 +153,6 @@ def _facts(question: Question) -> Facts:
         host_name=socket.gethostname(),
         domain=roles.with_own_domain(["--failure-domain", question.domain])[1] if question.domain else "",
     )
-
-
-def checksum_of(text: bytes) -> str:
-    """Returns the checksum by which two hosts' files are compared."""
-    return hashlib.sha256(text).hexdigest()
 
 
 def _free_port(host: str) -> int:
