@@ -37,12 +37,15 @@ class Kind:
     """Each of its `hosts` must say that it has handed over its copies, and no step may be lost to that."""
     computes_wrongly: bool = False
     """A `corruption` event must name its rank and its host."""
+    spoils_slots: bool = False
+    """The run must go on from the commit that it had, and not from a later step."""
     resizes: bool = False
     """The run must go on with a smaller mesh, and later with its own again."""
 
 
 KILLED = (-9, 137)
 _WORKER_DIES = Kind(Abort.MUST, Victims.DEAD)
+_SLOTS_SPOILED = Kind(Abort.MUST, Victims.DEAD, spoils_slots=True)
 _FREEZE = Kind(Abort.MUST, Victims.FROZEN)
 _MACHINE_DIES = Kind(Abort.MUST, Victims.DEAD, KILLED)
 _MACHINE_IS_REFUSED = Kind(Abort.MUST, Victims.DEAD, (*KILLED, 2))
@@ -57,6 +60,12 @@ _ETCD_TROUBLE = Kind(Abort.MAY, exits=KILLED)
 KINDS = {
     "kill-worker": _WORKER_DIES,
     "kill-worker-in-save": _WORKER_DIES,
+    "kill-worker-with-slots": _WORKER_DIES,
+    "kill-coordinator-with-slots": Kind(Abort.MUST),
+    "torn-slots": _SLOTS_SPOILED,
+    "stale-slots": _SLOTS_SPOILED,
+    "mixed-slots": _SLOTS_SPOILED,
+    "missing-slots": _SLOTS_SPOILED,
     "kill-agent": Kind(Abort.MUST, Victims.ORPHANED, KILLED),
     "kill-coordinator": Kind(Abort.MUST),
     "kill-coordinator-in-commit": Kind(Abort.MUST),

@@ -17,7 +17,10 @@ SHUFFLING = Workload(mesh="data=12", workers_per_machine=4, commit_every=2, is_l
 REWRITTEN = replace(LAYERED, flags=("--microbatches=2", "--memory=20MB"), jax_flags=("--memory=25MB",))
 """Under this cap its layers are recomputed too. The jax engine needs more memory for the same rewrites."""
 STAGED = replace(LAYERED, flags=("--stages=3",))
+KEPT = replace(LIGHT, commit_every=30, settings={**LIGHT.settings, "pace_s": "0.15"})
+"""Its commits are so far apart that a recovery shows whether it has begun from slots."""
 WORKLOADS = {
+    "kept": KEPT,
     "light": LIGHT,
     "heavy": HEAVY,
     "layered": LAYERED,
@@ -45,6 +48,8 @@ LAYOUTS = {
     "lone-local": Layout(machines=3, local_disks=True, coordinators=1),
     "racks": Layout(machines=3, spares=2, local_disks=True, racks="abbcc"),
     "audited": Layout(machines=3, spares=2, is_audited=True),
+    "kept-shared": Layout(machines=3, job="kept"),
+    "kept-local": Layout(machines=3, local_disks=True, job="kept"),
     "shrinking": Layout(machines=3, min_workers=2),
     "shrinking-local": Layout(machines=3, local_disks=True, min_workers=4),
 }
@@ -53,6 +58,10 @@ LOADED_LINK_FAULTS = ["overflowing-link", "bloated-link"]
 HEAVY_MOVES = {
     "heavy": [["kill-worker"], ["slow-disk"], ["pause-worker"], ["kill-worker-in-save"], ["power-loss-everywhere"]],
     "heavy-local": [["empty-disk"], ["power-loss"]],
+}
+SLOT_MOVES = {
+    "kept-shared": [["kill-worker-with-slots"], ["torn-slots"], ["mixed-slots"], ["kill-worker", "kill-coordinator"]],
+    "kept-local": [["kill-coordinator-with-slots"], ["stale-slots"], ["missing-slots"], ["kill-worker", "kill-worker"]],
 }
 MOVES_IN_A_RUN = 10
 COMBINED_IN_A_ROUND = 4
@@ -176,6 +185,9 @@ def draw_scenarios(
     scenarios += _draw_resizes(seed, rounds, only, shrinking)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]
+    for name in filter(SLOT_MOVES.__contains__, layouts or LAYOUTS):
+        moves_of_slots = [move for move in SLOT_MOVES[name] if not only or move[0] in only]
+        scenarios.append(Scenario(f"{seed}-{name}", name, moves_of_slots * rounds))
     scenarios = _without(NOT_ON_ENGINE[engine], scenarios)
     return sorted(scenarios, key=lambda scenario: -LAYOUTS[scenario.layout].local_disks)  # The slowest go first.
 

@@ -95,6 +95,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 - [The runtime](runtime.md)
 - [Libraries for starting and watching processes](process-libraries.md)
+- [Stopping, and what a stop owes](stopping.md)
+- [Slots: keeping finished steps in memory](slots.md)
 - [Divergence and deadlock](deadlocks.md)
 - [A stuck disk, or a hung thread?](stalls.md)
 - [One slow machine](slow-machines.md)

@@ -10,6 +10,7 @@ from checker.faults import (
     processes,
     racks,
     resizes,
+    slots,
     stalls,
     steps,
 )
@@ -26,6 +27,7 @@ __all__ = [
     "processes",
     "racks",
     "resizes",
+    "slots",
     "stalls",
     "steps",
 ]

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from checker.judge import aborts, arithmetic, commits, liveness, memory, resizes, results, stalls
+from checker.judge import aborts, arithmetic, commits, liveness, memory, resizes, results, slots, stalls
 from checker.judge.verdict import Verdict
 from checker.record import Record
 
@@ -25,6 +25,8 @@ def judge(record: Record, undisturbed: Record | None = None) -> Verdict:
     commits.check_power_losses(record, verdict)
     commits.check_stops(record, verdict)
     commits.check_hand_overs(record, verdict)
+    slots.check_rescues(record, verdict)
+    slots.check_memory(record, verdict)
     aborts.check_reports(record, verdict)
     aborts.check_no_false_aborts(record, verdict)
     stalls.check_stalls(record, verdict)

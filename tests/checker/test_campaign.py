@@ -17,7 +17,7 @@ from checker.system import System
 from tests.support.needs import needs_checker
 
 PROMISES = """one-device same-bits memory synced-first no-lost-commit whole-steps readable fencing damage history abort
-    stall slow-machine audit resize own-directory no-false-abort progress exit-codes clean-stop"""
+    stall slow-machine audit resize own-directory no-false-abort progress exit-codes clean-stop kept-step"""
 SCENARIOS = draw_scenarios(rounds=1, seed=0, only=None, layouts=None)
 
 

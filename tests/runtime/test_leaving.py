@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import runpy
 import signal
 
 import jax.numpy as jnp
@@ -223,8 +224,10 @@ def build(mesh):
 
 
 def test_a_stop_commits_the_steps_that_a_dead_coordinator_has_reported(job):
+    """The cap leaves no room for slots, so the steps have to be run again."""
     job.write_text(SLOW_JOB)
-    with train(job.with_name("run"), "--commit-every", 10**9, mesh="x=1", job=job, steps=10**9) as run:
+    cap = meshcut.plan(runpy.run_path(str(job))["build"]({"x": 1})).peak_bytes
+    with train(job.with_name("run"), "--commit-every", 10**9, "--memory", cap, mesh="x=1", job=job, steps=10**9) as run:
         eventually(lambda: len(run.events("step")) >= 100)
         os.kill(run.pid("coordinator_started"), signal.SIGKILL)
         eventually(lambda: [event["step"] for event in run.events("step")].count(1) == 2)

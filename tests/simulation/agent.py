@@ -50,6 +50,8 @@ class AgentProcess(Process):
         self.core = Agent(self.name, machine.name, machine.slots, timing, extent, machine.failure_domain, has_copies)
         self.children: dict[int, ChildProcess] = {}
         self.copies = Copies(self, Address(machine.name, number)) if self.world.setup.copies else None
+        self.slot_files: dict[str, dict[int, int]] = {}
+        """What each worker's slots hold."""
         self.is_being_replaced = False
         """Whether its disk is deleted once it has left, unless it says that the disk must be kept."""
         self._connections: dict[int, Connection] = {}
@@ -116,6 +118,8 @@ class AgentProcess(Process):
                 child.later(LOOPBACK_S, child.hang_up)
             case s.Kill(number) if child := self.children.get(number):
                 child.kill()
+            case s.FreeSlots(number):
+                del self.slot_files[str(number)]
             case s.Record(name, fields):
                 self.world.record(name, fields)
             case s.FetchProgram(index) if self.machine.blocked_stage != "fetch":
@@ -123,6 +127,7 @@ class AgentProcess(Process):
                 setup, directory = self.world.setup, self.machine.directory
                 program, last_step = self.world.program_of(index)
                 fetched = s.ProgramFetched(program, BATCHES_AHEAD, last_step, address, setup.step_deadline_s, directory)
+                fetched = replace(fetched, fill_s=setup.fill_s)
                 if self.desk:
                     program = self.core._uplink.assignment.program
                     fetched = replace(fetched, program=program, last_step=NO_LAST_STEP, has_caller=True)
@@ -142,7 +147,10 @@ class AgentProcess(Process):
     def _fork(self, number: int, role: s.Role) -> None:
         kind = self.world.worker_type if role is s.Role.WORKER else LoaderProcess
         self.children[number] = child = kind(self, number)
-        self.feed(s.ChildStarted(number, child.pid))
+        slot_file = str(number) if role is s.Role.WORKER and self.world.setup.fill_s else ""
+        if slot_file:
+            self.slot_files[slot_file] = {}
+        self.feed(s.ChildStarted(number, child.pid, slot_file))
 
     def _dial(self, index: int, coordinator: CoordinatorProcess | None) -> None:
         answers = coordinator and coordinator.alive and not coordinator.pauses

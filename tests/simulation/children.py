@@ -23,6 +23,7 @@ from meshcut.runtime.protocol.agent.progress import MOST_REPEATED_BYTES
 from meshcut.runtime.protocol.metrics import to_message
 from meshcut.runtime.protocol.repeats import RECEIVED, Run
 from meshcut.runtime.worker.repeater import Repeater, Stepper
+from meshcut.runtime.worker.slots import SlotLost
 from tests.simulation import arithmetic
 from tests.simulation.copies import SimulatedPeers
 from tests.simulation.kernel import Process, park, sleep
@@ -39,6 +40,10 @@ CALLS = 1 << 40
 
 class GenerationOver(Exception):
     """Raised in a worker's compute thread when its generation has been aborted."""
+
+
+def _casts_doubt(fault: m.Fault) -> bool:
+    return fault.cause in (m.Cause.DIVERGENCE, m.Cause.CORRUPTION) or "has diverged" in fault.reason
 
 
 class ChildProcess(Process):
@@ -184,6 +189,8 @@ class WorkerProcess(ChildProcess):
         if isinstance(message, m.Join):
             self.rank, self._joined_at = message.rank, self.kernel.now
             self.world.oracle.joined(self, message)
+        if isinstance(message, m.Abort) and _casts_doubt(message.fault):
+            self.world.oracle.doubted(message.generation)
         if not isinstance(message, m.Load):
             self.apply(message)
         if isinstance(message, m.Load | m.Join):
@@ -233,12 +240,15 @@ class WorkerProcess(ChildProcess):
             join = self._wait(lambda: self._requests and self._requests.pop(0))
             generation = join.lease.generation
             try:
+                self._join = join
                 self._run_generation(generation, join.rank, join.start)
             except GenerationOver:
                 pass
             except Unreachable as error:
                 suspect = None if join.start.placement else join.rank
                 self.apply(m.Failed(generation, m.Fault(m.Cause.MACHINE, str(error), suspect)))
+            except SlotLost as error:
+                self.apply(m.Failed(generation, m.Fault(m.Cause.SLOT, str(error))))
             except Damaged as error:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.DAMAGE, str(error), join.rank)))
             if not self.world.setup.survives_abort:
@@ -247,9 +257,12 @@ class WorkerProcess(ChildProcess):
 
     def _run_generation(self, generation: int, rank: int, start: m.Start) -> None:
         self._all_reduce(generation, -1, 0)  # Connecting.
-        self._state = (
-            self._restore(generation, rank, start.checkpoint) if start.checkpoint else arithmetic.initial(rank)
-        )
+        if self._join.slot:
+            self._state = self._rescue(generation, self._join.slot)
+        elif start.checkpoint:
+            self._state = self._restore(generation, rank, start.checkpoint)
+        else:
+            self._state = arithmetic.initial(rank)
         self._calls, self._repeater = start.step, self._begin_repeating(generation, rank, start)
         self.tell(m.HasState(generation))
         writer = ShardWriter(
@@ -285,14 +298,34 @@ class WorkerProcess(ChildProcess):
             if self.world.oracle.made_nans.setdefault((step, rank), nan_changes) != nan_changes:
                 self.world.oracle.flipped(0, rank, self.machine)  # The NaNs of one run or the other were a fault.
             metrics = m.StepMetrics(step, LARGE_METRICS if step % 5 == 0 else {}) if rank == 0 else None
+            self._fill_slot(generation, step)
             self.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
+
+    def _fill_slot(self, generation: int, step: int) -> None:
+        """The slot is torn for as long as the copy takes. A state stands for its own hash."""
+        if (index := self.lease.slot_for(generation, step)) is None or not self._join.slot_file:
+            return
+        file = self.agent.slot_files.get(self._join.slot_file, {})
+        file[index] = ~self._state
+        self.world.oracle.fills_slot(self.agent)
+        self._compute(self.world.setup.fill_s)
+        file[index] = bits = self._state ^ self._flip("slot", generation, step)
+        if self._repeater.state_hash in (None, bits):
+            self.tell(m.SlotFilled(generation, step, index, bits, self.world.setup.fill_s))
+
+    def _rescue(self, generation: int, slot: m.Slot) -> int:
+        self._wait(lambda: not self._saving, generation)
+        self._snapshot_of = self._expected = None
+        if self.agent.slot_files.get(slot.file, {}).get(slot.index) != slot.hash:
+            self.world.oracle.lost_slot(self.lease.holds(generation))
+            raise SlotLost("fails its hash")
+        return slot.hash
 
     def _begin_repeating(self, generation: int, rank: int, start: m.Start) -> Repeater:
         """Returns the real Repeater. A state stands for its own hash, and a step returns how it spent its time."""
 
         def keep_state(step: int) -> None:
-            save = start.checkpoint.commit.save if start.checkpoint and step == start.step else Save(generation, step)
-            if self._snapshot_of != (rank, save):
+            if self._snapshot_of != (rank, start.save_of(generation, step)):
                 self._wait(lambda: not self._saving, generation)
                 self._snapshot[0], self._snapshot_of, self._expected = self._state, None, None
 
@@ -312,7 +345,8 @@ class WorkerProcess(ChildProcess):
             return CPU_ANSWER ^ self._flip("self-test", generation, self._calls)
 
         stepper = Stepper(lambda step: run(step)[0], keep_state, lambda: int(self._snapshot[0]), run, self_test)
-        return Repeater(stepper, self.tell, generation, rank, start.step, self._expected if start.checkpoint else None)
+        state_hash = self._join.slot.hash if self._join.slot else self._expected if start.checkpoint else None
+        return Repeater(stepper, self.tell, generation, rank, start.step, state_hash)
 
     def _flip(self, where: str, generation: int, step: int) -> int:
         """Returns the bits that this machine gets wrong here."""

@@ -8,12 +8,14 @@ import numpy as np
 
 from meshcut.checkpoint import Commit, Damaged, Reader, Save, Shards
 from meshcut.checkpoint.log import entries
+from meshcut.job.hashes import Chain, hash_of_batch
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.policy import Policy
 from tests.simulation import arithmetic
 
 if TYPE_CHECKING:
+    from tests.simulation.agent import AgentProcess
     from tests.simulation.children import WorkerProcess
     from tests.simulation.world import Machine, World
 
@@ -58,6 +60,10 @@ class Oracle:
         self._spoiled_generations: set[int] = set()
         self._culprits: set[tuple[int | None, str | None]] = set()
         self._policies: dict[int, Policy] = {}
+        self.rescues: dict[int, int] = {}
+        """The step of each generation that has begun from slots."""
+        self._doubted_generations: set[int] = set()
+        self._last_reported, self._has_one_leader = 0, world.setup.num_coordinators == 1
         self._kept: list[Save] = []
         self._writer: tuple[int, str] = (0, "")
 
@@ -116,10 +122,20 @@ class Oracle:
                 raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")
             if isinstance(body := entry.body, Commit) and not self.has_right_shards(body):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
+            if isinstance(body, Commit) and self.rescues:
+                self._check_data(body)
             if isinstance(body, Commit):
                 if self._kept and self.reported_step < self._kept[-1].step < body.step:
                     raise Violation("reports", f"entry {index} follows a commit that has had no event")
                 self._check_policy(entry.head, body.save)
+
+    def _check_data(self, commit: Commit) -> None:
+        """A commit has the hash of all its batches, whichever leader has compared them."""
+        chain = Chain(1, 0)
+        for step in range(1, commit.step + 1):
+            chain = chain.then(hash_of_batch({("corpus", ""): 0, ("batch", "x"): 2 * step}))
+        if commit.step and (commit.data is None or commit.data.chain != chain):
+            raise Violation("same data", f"the commit of step {commit.step} records other batches")
 
     def _check_policy(self, head: entries.Head, save: Save) -> None:
         """A commit retires only what the --keep in the log lets go, whatever its leader was started with."""
@@ -138,9 +154,48 @@ class Oracle:
                 "fencing", f"rank {join.rank} of generation {generation} was given twice, or to a busy worker"
             )
         self._joined_at[generation, join.rank] = self.world.kernel.now
-        resumed = join.start.step if join.start.checkpoint else -1
+        if join.start.kept:
+            self._rescued(generation, join.start)
+        resumed = join.start.step if join.start.checkpoint or join.start.kept else -1
         if resumed < self._reported_before[generation]:
             raise Violation("durability", f"generation {generation} goes on from {resumed}, before a reported commit")
+
+    # Slots.
+
+    def fills_slot(self, agent: "AgentProcess") -> None:
+        """Each worker has two slots, and a dead worker's go before its successor has any."""
+        agent.later(0, self._count_slots, agent)
+
+    def _count_slots(self, agent: "AgentProcess") -> None:
+        ranked = {worker._join.slot_file for worker in agent.workers if worker.generation}
+        idle = {str(worker.number) for worker in agent.workers} - ranked
+        if len({name for name, file in agent.slot_files.items() if file} - idle) > agent.machine.slots:
+            raise Violation("memory", f"{agent.name} has more slots than its plan counts")
+
+    def lost_slot(self, is_needed: bool) -> None:
+        if is_needed and not self.world.slots_spoiled:
+            raise Violation("slots", "a kept step was overwritten or freed")
+
+    def _rescued(self, generation: int, start: m.Start) -> None:
+        if generation in self.rescues:
+            return
+        self.rescues[generation] = start.step
+        if start.kept.generation in self._doubted_generations:
+            raise Violation("slots", f"step {start.step} is rescued after a fault that casts doubt on it")
+
+    def doubted(self, generation: int) -> None:
+        """Takes a fault that a worker has heard of, and after which no state of that generation can be trusted."""
+        self._doubted_generations.add(generation)
+
+    def reported(self, event: str, step: int) -> None:
+        """A run resumes only from a commit, and reports nothing of a rescue before it has one."""
+        if self.rescues and event == "resume":
+            commit = self.world.open_log().as_proposed().latest
+            if step > (commit.step if commit else 0):
+                raise Violation("resume", f"the run resumes from step {step}, which is not committed")
+        if self.rescues and event == "step" and self._has_one_leader and step != self._last_reported + 1:
+            raise Violation("resume", f"step {step} follows step {self._last_reported} with no resume")
+        self._last_reported = step
 
     # No reported commit is lost.
 

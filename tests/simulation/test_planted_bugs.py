@@ -1,6 +1,7 @@
 """The simulator finds bugs that are put into the real code. Some are new; the others are those that it has found."""
 
 import inspect
+import re
 import textwrap
 
 import pytest
@@ -46,7 +47,7 @@ BUGS = {
     ),
     "the latest commit is collected when its generation ends": (
         (Retained, "is_garbage", "save > self.latest", "save >= self.latest"),
-        "progress",
+        "progress: the run ended early: The commit of step .* is damaged",
     ),
     "a leader that was replaced writes on": (
         (CommitLog, "_append", "if winner.writer != self._writer and", "if False and"),
@@ -78,9 +79,14 @@ BUGS = {
     ),
     "a machine that has rebooted is its own twin": (
         (Gathering, "review", "lead.config.copies and self._membership.may", "False and self._membership.may"),
-        "progress",
+        "progress: the run ended early: Two agents have the same name",
     ),
 }  # fmt: skip
+SIDE_EFFECTS = {
+    "a commit names the wrong shards": "progress: the run ended early: .*shard",
+    "a generation starts from its commit's state, but not at its step": "durability: .* before a reported commit",
+}
+"""What these bugs cause on some earlier seeds. Any other violation, such as a hang, fails the test."""
 
 
 def plant(monkeypatch, owner: type, method: str, old: str, new: str) -> None:
@@ -101,9 +107,11 @@ def test_the_simulator_catches(name, monkeypatch):
         try:
             play_seed(seed)
         except Violation as violation:
-            if violation.promise == promise:
+            if re.match(promise, str(violation)):
                 print(f"{name}: seed {seed}: {violation}")
                 return
+            if name not in SIDE_EFFECTS or not re.match(SIDE_EFFECTS[name], str(violation), re.DOTALL):
+                raise
     pytest.fail(f"{MOST_SEEDS} schedules did not break the promise: {promise}")
 
 

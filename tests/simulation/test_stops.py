@@ -47,9 +47,9 @@ def test_so_does_a_stop_that_reaches_an_agent_before_the_leader(skew_s, after_s,
         assert world.commits[-1:] == [last_step(world)]
 
 
-@pytest.mark.parametrize("copies", [None, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError))])
-def test_a_stop_that_reaches_the_leader_much_later_commits_the_reported_steps(copies):
-    with Scripted(step_s=1.0, commit_every=500, copies=copies) as world:
+@pytest.mark.parametrize(("copies", "fill_s"), [(None, None), (None, 0.01), (2, 0.01)])
+def test_a_stop_that_reaches_the_leader_much_later_commits_the_reported_steps(copies, fill_s):
+    with Scripted(step_s=1.0, commit_every=500, copies=copies, fill_s=fill_s) as world:
         reach(world, 60)
         world.worker(3).kill()
         world.run(3)
@@ -58,6 +58,18 @@ def test_a_stop_that_reaches_the_leader_much_later_commits_the_reported_steps(co
         ENDS["stop"](world)
         world.run(120)
         assert world.outcome(0).committed_step == last_step(world)
+
+
+def test_with_no_slots_a_local_disk_is_not_kept_waiting_for_such_a_stop_which_names_the_steps():
+    with Scripted(step_s=1.0, commit_every=500, copies=2) as world:
+        reach(world, 60)
+        world.worker(3).kill()
+        world.run(3)
+        ENDS["drain"](world)
+        world.run(10)
+        ENDS["stop"](world)
+        world.run(120)
+        assert world.outcome(0).committed_step < world.outcome(0).unsaved == 60
 
 
 def test_a_stop_with_no_machines_for_that_waits_a_few_seconds_and_says_what_is_not_committed():

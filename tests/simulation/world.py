@@ -78,6 +78,8 @@ class Setup:
     has_caller: bool = False
     thinks_s: float = 0.0
     """How long that caller sometimes takes between its requests."""
+    fill_s: float | None = None
+    """How long a worker takes to fill a slot, or None for a job with no room for slots."""
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
@@ -212,6 +214,7 @@ class World:
         self.spoiled_hosts: set[Machine] = set()
         self.spoiled_coordinators: set[Machine] = set()
         """The machines whose workers, and those whose coordinator, a lasting fault may have made useless."""
+        self.slots_spoiled = False
         self.writes = 0
         self.trap: tuple[int, Callable[[Process], bool]] | None = None
         """A write's number, and the fault that strikes just before that write."""
@@ -324,6 +327,8 @@ class World:
             self._commit_keys.add(key)
             fields = fields | {"run": ""}  # The seed does not decide it.
         self.history.append({"time": self.kernel.now, "event": event, **fields})
+        if event in ("resume", "step"):
+            self.oracle.reported(event, fields["step"])
         if event == "abort":
             self.oracle.aborted(fields["generation"], fields["rank"])
         elif event == "corruption":

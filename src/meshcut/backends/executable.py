@@ -12,7 +12,7 @@ from meshcut.media import IMAGE, kind_of
 from meshcut.sharding import Mesh, Sharding, Transfer
 from meshcut.target import Target
 
-BOUNDS = ("peak_bytes", "process_bytes", "sent_bytes", "machine_sent_bytes", "collectives")
+BOUNDS = ("peak_bytes", "process_bytes", "slot_bytes", "sent_bytes", "machine_sent_bytes", "collectives")
 """The figures for which a run with several plans reports the worst."""
 MAX_METRIC_SIZE = 1 << 14
 """A metric with more elements than this is computed but not reported, because it would swell the run's history."""
@@ -192,6 +192,8 @@ class Bundle(msgspec.Struct, frozen=True):
     """The prints and checks of each function that has any. Their arrays follow the function's metrics."""
     model_flops: float = 0.0
     """What the model needs for one step, on all devices together (compiler/model_flops)."""
+    slot_bytes: int = 0
+    """A bound on the slots that the agent holds for each worker, or 0 if the cap has no room for any."""
 
     @property
     def at_peak_s(self) -> float | None:
@@ -218,7 +220,7 @@ class Bundle(msgspec.Struct, frozen=True):
     def figures(self) -> dict[str, object]:
         """The fields that `--json` prints for a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
-        more = ("machine_sent_bytes", "optimality_gap", "model_flops", "predicted_mfu")
+        more = ("slot_bytes", "machine_sent_bytes", "optimality_gap", "model_flops", "predicted_mfu")
         figures = {name: getattr(self, name) for name in (*names, *more)}
         return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
 

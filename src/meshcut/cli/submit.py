@@ -280,6 +280,7 @@ def _plan(
         workers,
         min(flags.workers_per_machine, workers),
         figures["process_bytes"],
+        slot_bytes=figures["slot_bytes"],
         spares=flags.spares,
         cpus_per_worker=flags.cpus_per_worker or (CPUS_PER_GPU if uses_gpus else 1),
         uses_gpus=uses_gpus,

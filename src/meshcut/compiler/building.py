@@ -28,6 +28,9 @@ from meshcut.watchers import announce_build
 
 logger = logging.getLogger(__name__)
 
+LARGEST_PAGE_BYTES = 2 << 20
+"""A file in memory is rounded up to whole pages, which may be huge ones."""
+
 BATCHES_AHEAD = 2
 """How many batches a worker may hold besides the one that it is using."""
 TRANSFER_EFFORT = 4
@@ -143,6 +146,7 @@ class Builder:
             peak_bytes=bounds.peak_bytes,
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
+            slot_bytes=slot_bytes(executables, target, bounds.peak_bytes, self.cap_bytes),
             sent_bytes=sent.sent_bytes if counted.sent_bytes is None else counted.sent_bytes,
             machine_sent_bytes=(sent if counted.sent_bytes is None else counted).machine_sent_bytes,
             collectives=sent.collectives,
@@ -173,6 +177,17 @@ def memory_figures(
     """Returns the bounds of a bundle with these functions."""
     bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
     return bounds._replace(peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes))
+
+
+def slot_bytes(executables: Mapping[str, Executable], target: Target, peak_bytes: int, cap_bytes: int | None) -> int:
+    """Returns the memory of a worker's two slots, or 0 if they do not fit beside it. No plan is chosen for their sake.
+
+    An accelerator's slots are on its host, to which the cap does not apply.
+    """
+    if "step" not in executables:
+        return 0
+    needed_bytes = 2 * sum(leaf.block_bytes for leaf in executables["init"].outputs) + LARGEST_PAGE_BYTES
+    return needed_bytes if target.accelerator or cap_bytes is None or peak_bytes + needed_bytes <= cap_bytes else 0
 
 
 def build_effort(planned: PlannedFunction) -> int:

@@ -84,6 +84,7 @@ class Submission:
     process_bytes: int
     """The plan's bound on one worker's resident memory."""
     _: KW_ONLY
+    slot_bytes: int = 0
     spares: int | None = None
     """How many spare machines to ask for. By default it is one for every `MACHINES_PER_SPARE`, or part of that."""
     cpus_per_worker: int = 1
@@ -127,7 +128,9 @@ class Submission:
     @property
     def machine_bytes(self) -> int:
         """The memory that each machine needs."""
-        return self.workers_per_machine * self.process_bytes + MACHINE_OVERHEAD_BYTES
+        # A run can do without slots, so a request does not grow by much for them, which might leave it unmet.
+        slot_bytes = self.slot_bytes if self.slot_bytes <= self.process_bytes // 4 else 0
+        return self.workers_per_machine * (self.process_bytes + slot_bytes) + MACHINE_OVERHEAD_BYTES
 
     @property
     def machine_cpus(self) -> int:

@@ -27,6 +27,7 @@ class PlanFacts:
         self.predicted_mfu = compiled.bundle.predicted_mfu
         self.peak_bytes = compiled.worst("peak_bytes")
         self.process_bytes = compiled.worst("process_bytes")
+        self.slot_bytes = compiled.worst("slot_bytes")
         self.sent_bytes = compiled.worst("sent_bytes")
         self.machine_sent_bytes = compiled.worst("machine_sent_bytes")
         self.collectives = compiled.worst("collectives")

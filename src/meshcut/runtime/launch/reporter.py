@@ -112,6 +112,7 @@ class Reporter:
             plan_hash=bundle.plan_hash,
             peak_bytes=bundle.peak_bytes,
             process_bytes=bundle.process_bytes,
+            slot_bytes=bundle.slot_bytes,
             sent_bytes=bundle.sent_bytes,
             machine_sent_bytes=bundle.machine_sent_bytes,
             collectives=bundle.collectives,

@@ -39,6 +39,7 @@ class TrainResult:
     """The signal that ended the run early, if one did."""
     evaluation: dict[str, object] | None = None
     """The metrics of the last evaluation that this command ran."""
+    slot_bytes: int = 0
 
 
 class UnsavedSteps(MeshcutError):

@@ -96,6 +96,11 @@ class WorkerLease:
         self._last_confirmation = generation, request.serial
         return request
 
+    def slot_for(self, generation: int, step: int) -> int | None:
+        """Returns the index of the slot into which the state after this step is to be copied, if there is one."""
+        lease = self.current
+        return dict(lease.keeps).get(step) if lease and lease.generation == generation else None
+
     def awaits_commit(self, save: Save) -> bool:
         """Returns whether a save of the current generation has been neither committed nor given up."""
         return self.current is not None and self.holds(save.generation) and save.step in self.current.saves

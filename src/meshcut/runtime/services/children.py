@@ -1,6 +1,8 @@
 """Carries out an agent's effects on its child processes, and turns what they say and suffer into its events."""
 
 import asyncio
+import functools
+import os
 import signal
 from collections.abc import Callable
 
@@ -12,6 +14,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import BatchesReady, FromChild, SetBatchReady
 from meshcut.runtime.services.event_loop import EventLoop
 from meshcut.runtime.telemetry.timeline import Traced
+from meshcut.threads import in_background
 
 
 class Children:
@@ -26,12 +29,15 @@ class Children:
         service: EventLoop,
         on_loss: Callable[[bool], None],
         on_trace: Callable[[Traced], None] = lambda _: None,
+        has_slots: bool = False,
     ) -> None:
         self.forks = ForkServer(setup, self._on_notice)
         self._service, self._on_loss, self._on_trace = service, on_loss, on_trace
         self._channels: dict[int, rpc.Channel] = {}
         self._sockets: dict[int, asyncio.Task[rpc.Channel]] = {}
         self._workers: set[int] = set()
+        self._has_slots = has_slots
+        self._slot_files: dict[int, processes.MemoryFile] = {}
         self._stop_signals = 0
 
     def workers(self) -> dict[int, rpc.Channel]:
@@ -56,6 +62,8 @@ class Children:
                 self._channels[child].close()
             case s.Kill(child):
                 self.forks.kill(child)
+            case s.FreeSlots(child):
+                in_background(functools.partial(_free, self._slot_files.pop(child)), "free-slots")
 
     def close(self) -> None:
         """Ends the server and every child."""
@@ -84,7 +92,11 @@ class Children:
     async def _listen_to(self, child: int, pid: int) -> None:
         self._channels[child] = channel = await self._sockets.pop(child)
         signals_before = 0 if child in self._workers else self._count_stop_signals()
-        self._service.feed(s.ChildStarted(child, pid))
+        slot_file = ""
+        if self._has_slots and child in self._workers:
+            self._slot_files[child] = processes.MemoryFile("slots")
+            slot_file = self._slot_files[child].path
+        self._service.feed(s.ChildStarted(child, pid, slot_file))
         async for message in channel:
             if isinstance(message, Traced):
                 self._on_trace(message)
@@ -94,3 +106,9 @@ class Children:
                 self._service.feed(s.ChildSaid(child, message))
         del self._channels[child]
         self._workers.discard(child)
+
+
+def _free(file: processes.MemoryFile) -> None:
+    """Gives a file's pages back, which takes a while. A paused worker may still have the file open."""
+    os.ftruncate(file.fd, 0)
+    file.close()

@@ -16,6 +16,7 @@ from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
 from meshcut.runtime.worker.device import fault_of
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.orders import WorkerOrders
+from meshcut.runtime.worker.slots import SlotLost
 
 
 class Participant:
@@ -103,6 +104,8 @@ class Participant:
             # On a shared file system it is this machine that cannot read. With local disks it is some other one.
             suspect = None if join.start.placement and join.start.checkpoint else rank
             return Fault(Cause.MACHINE, str(error), suspect, awaits_shards=suspect is None)
+        if isinstance(error, SlotLost):
+            return Fault(Cause.SLOT, f"the slot of step {join.start.step} for worker {rank} {error}")
         if isinstance(error, checkpoint.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"

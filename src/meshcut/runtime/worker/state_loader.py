@@ -1,4 +1,4 @@
-"""Gives a worker the state with which a generation starts: a commit, that of another run, or the result of `init`."""
+"""Gives a worker the state with which a generation starts: a slot, a commit, or the result of `init`."""
 
 import contextlib
 from collections.abc import Iterator
@@ -12,7 +12,9 @@ from meshcut.backends.interface import Block, Device
 from meshcut.checkpoint.disk import Disk
 from meshcut.rpc import Secret
 from meshcut.runtime.config import Program
+from meshcut.runtime.protocol.messages import Slot
 from meshcut.runtime.worker.agent_link import AgentLink
+from meshcut.runtime.worker.slots import read_slot
 from meshcut.runtime.worker.snapshot import Snapshot
 
 
@@ -48,6 +50,13 @@ class StateLoader:
             return self._state
         finally:
             self._state = []
+
+    def rescue(self, generation: int, slot: Slot) -> list[Block]:
+        """Returns the blocks of a kept step, or raises SlotLost."""
+        with self._reading(generation):
+            self._snapshot.forget()
+            read_slot(slot, self._snapshot.blocks)
+        return [self._device.put(block) for block in self._snapshot.blocks]
 
     def _initialise(self, generation: int, rank: int) -> None:
         """Runs the job's `init`, replaces the leaves that have weights, and computes again what follows from those."""

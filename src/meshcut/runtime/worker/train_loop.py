@@ -2,11 +2,11 @@
 
 A worker loads the program once. Then, for each generation that its agent has it join, it does this:
 
-    connect to the other workers -> restore the latest commit, or run `init` -> step, step, save, step, ...
+    connect to the other workers -> restore a slot or the latest commit, or run `init` -> step, step, save, step, ...
 
-Its lease says up to which step it may run, and after which steps it must save. A generation ends only by an abort,
-after which the worker waits for the next one, perhaps with another rank. If its device cannot survive an abort, it
-asks to be replaced instead. The process ends when its agent hangs up.
+Its lease says up to which step it may run, and after which steps it must save or fill a slot. A generation ends only
+by an abort, after which the worker waits for the next one, perhaps with another rank. If its device cannot survive an
+abort, it asks to be replaced instead. The process ends when its agent hangs up.
 """
 
 import contextlib
@@ -38,6 +38,7 @@ from meshcut.runtime.worker.participant import Participant
 from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
 from meshcut.runtime.worker.set_batches import EvaluationGivenUp, SetBatches
+from meshcut.runtime.worker.slots import SlotWriter
 from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 from meshcut.runtime.worker.state_loader import StateLoader
 
@@ -56,6 +57,7 @@ class Worker(Participant):
         self._batch_file = os.open(setup.batches_path, os.O_RDONLY)
         self._feed_file = os.open(setup.feed_path, os.O_RDONLY)
         self._first_nans: tuple[FirstNan, ...] = ()
+        self._slots: SlotWriter | None = None
         self._sent_bytes = 0
         """The most that any one step has sent."""
         self._busy_s = 0.0
@@ -75,6 +77,8 @@ class Worker(Participant):
         """Trains until the generation is aborted, which raises GenerationOver or the device's own error."""
         rank, start = join.rank, join.start
         self._shards.owner = start.identity
+        if join.slot_file and not self._slots:
+            self._slots = SlotWriter(join.slot_file, sum(block.nbytes for block in self._snapshot.blocks))
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         sets = BatchRing(self._feed_file, self._bundle, join.machine_ranks, self._setup.slots, is_for_sets=True)
         self._sets = SetBatches(self._agent_link, generation, sets.reader(rank), self._program.set_lengths)
@@ -82,7 +86,10 @@ class Worker(Participant):
         with span("connect", start.step + 1):
             self._connect(generation, join)
         with span("restore", start.step + 1):
-            self._state = self._loader.load(generation, rank, start.checkpoint)
+            if join.slot:
+                self._state = self._loader.rescue(generation, join.slot)
+            else:
+                self._state = self._loader.load(generation, rank, start.checkpoint)
         nans = NanCounter(self._schema, rank, self._device)
         nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
         self._check_memory(generation, processes.memory_bytes("VmHWM"))
@@ -135,8 +142,22 @@ class Worker(Participant):
         metrics, nan_changes = self._step(join.rank, step, batches), nans.changes(self._state)
         own_s, network_s = self._clocks()
         spent_s = own_s - own_began_s, network_s - network_began_s
+        self._fill_slot(generation, step)
         self._check_memory(generation, processes.peak_resident_bytes())
         self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
+
+    def _fill_slot(self, generation: int, step: int) -> None:
+        """Copies the state into a slot, if the lease names one. A step that some worker does not report is not kept."""
+        index = self._agent_link.lease.slot_for(generation, step)
+        if index is None or not self._slots:
+            return
+        try:
+            with self._recorder.span("snapshot", step):
+                state_hash, took_s = self._slots.fill(index, map(self._device.view, self._state))
+        except OSError:  # The machine is short of memory, and the run does without.
+            return
+        if self._repeater.state_hash in (None, state_hash):  # Otherwise a bit has changed since the step was checked.
+            self._agent_link.tell(m.SlotFilled(generation, step, index, state_hash, took_s))
 
     def _keep_state(self, generation: int, join: m.Join, step: int) -> None:
         """Has the snapshot hold the state, which is that of this step."""
@@ -182,6 +203,8 @@ class Worker(Participant):
         run, hash_kept = partial(self._run_step, batches=batches), partial(hash_blocks, snapshot.blocks)
         stepper = Stepper(run, partial(self._keep_state, generation, join), hash_kept, run_with_trail, device.self_test)
         state_hash = snapshot.expected_hash if start.checkpoint else None
+        if join.slot:
+            state_hash = join.slot.hash
         return Repeater(stepper, self._agent_link.tell, generation, join.rank, start.step, state_hash)
 
     def _clocks(self) -> tuple[float, float]:

@@ -38,6 +38,8 @@ def has_news(last: m.Status, status: m.Status, progress: MachineProgress | None)
     has_batches = status.batches_until != last.batches_until or status.batch_hashes.keys() - last.batch_hashes.keys()
     if has_batches and progress and progress.are_batches_awaited:
         return True
+    if progress and not progress.fault:  # The status that reports a step also has its slots.
+        status = msgspec.structs.replace(status, slot_offer=last.slot_offer)
     if progress and progress.is_whole_mesh:  # It needs no grant for a call.
         status = msgspec.structs.replace(status, call=last.call)
     return last != msgspec.structs.replace(status, batches_until=last.batches_until, batch_hashes=last.batch_hashes)

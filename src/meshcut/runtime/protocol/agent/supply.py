@@ -1,9 +1,12 @@
 """Supplies a machine's workers with what they need in a generation: their leases, and the loader's batches."""
 
+from msgspec.structs import replace
+
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.process_table import ProcessTable, State
 from meshcut.runtime.protocol.agent.progress import MachineProgress
+from meshcut.runtime.protocol.agent.slots import MachineSlots
 from meshcut.runtime.protocol.agent.uplink import Uplink
 from meshcut.runtime.protocol.messages import Cause, Fault
 
@@ -23,18 +26,21 @@ def due_error(progress: MachineProgress) -> Fault | None:
 class Supply:
     """Appends the agent's orders for its workers and its loader to `effects`."""
 
-    def __init__(self, processes: ProcessTable, uplink: Uplink, timing: m.Timing, effects: list[s.Effect]) -> None:
-        self._processes, self._uplink, self._effects = processes, uplink, effects
+    def __init__(
+        self, processes: ProcessTable, uplink: Uplink, slots: MachineSlots, timing: m.Timing, effects: list[s.Effect]
+    ) -> None:
+        self._processes, self._uplink, self._slots, self._effects = processes, uplink, slots, effects
         self._heartbeat_s = timing.heartbeat_s
         self._sent_lease: m.Lease | None = None
 
-    def begin(self, now: float, progress: MachineProgress) -> None:
-        """Has each worker join a generation, with its first lease."""
-        self._sent_lease = self._uplink.workers_lease(now, progress)
+    def begin(self, now: float, progress: MachineProgress, rescued: dict[int, m.Slot]) -> None:
+        """Has each worker join a generation, with its first lease and any slot that it is to begin from."""
+        self._sent_lease = lease = self._lease(now, progress)
         for rank, child in self._processes.by_rank.items():
             child.enter(now, State.RUNNING)
             child.finish(now, progress.start.step - 1)  # It has yet to get that step's state.
-            self._effects.append(s.ToChild(child.id, m.Join(rank, progress.start, self._sent_lease, progress.ranks)))
+            slots = self._slots.file_of(child.id), rescued.get(rank)
+            self._effects.append(s.ToChild(child.id, m.Join(rank, progress.start, lease, progress.ranks, *slots)))
 
     def end(self, now: float, progress: MachineProgress, limit_s: float) -> None:
         """Deals with the batch that is being made as a generation ends. One that has taken `limit_s` is stuck."""
@@ -59,12 +65,12 @@ class Supply:
 
     def renew_lease(self, now: float, progress: MachineProgress) -> None:
         """Sends the workers a new lease if it gives them more than their last."""
-        lease, sent = self._uplink.workers_lease(now, progress), self._sent_lease
+        lease, sent = self._lease(now, progress), self._sent_lease
         assert sent is not None
         gained_s = max(lease.lease_until - sent.lease_until, lease.limit - sent.limit)
         has_new_save = not set(lease.saves) <= set(sent.saves) or lease.save_retries > sent.save_retries
         has_news = lease.run_until > sent.run_until or lease.call > sent.call or lease.repeats != sent.repeats
-        has_new_save |= lease.confirm != sent.confirm
+        has_new_save |= lease.confirm != sent.confirm or not set(lease.keeps) <= set(sent.keeps)
         if gained_s >= self._heartbeat_s / 2 or has_news or has_new_save or lease.sets != sent.sets:
             self._sent_lease = lease
             self._effects += [s.ToChild(child.id, lease) for child in self._processes.by_rank.values()]
@@ -76,6 +82,13 @@ class Supply:
         if progress and progress.catch_up(now):
             reason = f"{machine} is reading through a stream to reach the batch of step {progress.batches_until + 1}"
             self._effects.append(s.Record("waiting", {"reason": reason}))
+
+    def _lease(self, now: float, progress: MachineProgress) -> m.Lease:
+        lease, keeps = self._uplink.workers_lease(now, progress), self._slots.allot(progress)
+        if not keeps:
+            return lease
+        self._slots.sweep(self._processes.children.keys())  # A dead worker's file goes before any other is filled.
+        return replace(lease, keeps=keeps)
 
     def replace_stuck_loader(self, now: float, progress: MachineProgress, stall_limit_s: float) -> None:
         """Tries a new process, which often helps. The limit doubles, so a batch that is only slow gets done."""

@@ -34,7 +34,7 @@ class Assignments:
         """The sender of each status since the last `send_due`."""
         self._lead, self._membership, self._stragglers = lead, membership, training.stragglers
         self._failures, self._departures, self._stalls, self._effects = failures, departures, stalls, effects
-        self._bars, self._serial = training.corruption.bars, 0
+        self._bars, self._keeping, self._serial = training.corruption.bars, training.keeping, 0
 
     @property
     def is_crowded(self) -> bool:
@@ -61,6 +61,7 @@ class Assignments:
         """Answers these agents' latest statuses, which renews their leases."""
         lead = self._lead
         common = self._common_assignment() if lead.generation else None
+        self._keeping.is_news &= not members  # One machine's record is enough for a successor.
         leases_s = lease_lengths(lead.now, lead.config, lead.running, self._membership, members)
         for member, lease_s in zip(members, leases_s, strict=True):
             member.answered_up_to = member.status.sent_at
@@ -95,6 +96,7 @@ class Assignments:
             abandoned=lead.commits.abandoned,
             is_stopping=lead.is_stopping,
             reported=lead.reported,
+            kept_save=self._keeping.kept.save if self._keeping.kept else None,
             stall_limit_s=self._stragglers.limit_s,
             needs_help=self._stragglers.lacks_spare or self._failures.keep_coming,
             stepped_in=self._membership.stepped_in,
@@ -114,6 +116,7 @@ class Assignments:
             checked_ranks=running.checked_ranks(member.ranks) if running else (),
             grant=common.grant if running else None,
             start=running.start if running and status.joined < lead.generation else None,
+            kept=self._keeping.kept if status.slot_offer.known != common.kept_save else None,
             audit=lead.auditing.order_for(lead.now, status.agent, self.may_audit(member)),
         )
         return self._with_leave(assignment, member) if status.leaving else assignment

@@ -79,6 +79,8 @@ class Commits:
         checksums = tuple(report.checksums[rank] for rank in range(ranks))
         nans = state.nan_tracker.excess_after(report.step)
         text, data = digest.to_text(report.partial_digest), self.batches.to_commit(report.step)
+        if state.rescue:  # An earlier leader may have compared that step's batches.
+            data = state.rescue.data
         room = least_room(report.room, 1 if self._frugal_commits else None)
         self._frugal_commits = max(self._frugal_commits - 1, 0)
         self._log_queue.ask(

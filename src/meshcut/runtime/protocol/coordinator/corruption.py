@@ -87,6 +87,7 @@ class Corruption:
                 verdict = verdicts.judge_three_runs(by_agent, step)
             elif mesh.odd_runs and not verdict:
                 repeating.disputed = step
+                state.window.keeps.decide(step)  # The slots hold its second run, which may be the wrong one.
                 yield Tell.WORKING
                 return
             if verdict and config.repeated_share:

@@ -90,9 +90,9 @@ class Gathering:
         endpoints = self._membership.endpoints(lead.generation, lead.config.program)
         if not endpoints or self._stopping.ends_run_now or self._machines != self._membership.machines():
             return None
-        state = self._training.begin(
-            lead.config, lead.generation, placed.checkpoint, self._placement, endpoints, self._failures.save_before
-        )
+        kept = self._training.keeping.choose(lead, has_doubts=bool(self._training.doubts.steps))
+        where = placed.checkpoint, self._placement, endpoints
+        state = self._training.begin(lead.config, lead.generation, *where, self._failures.save_before, kept)
         self._stopping.begin(state)
         return state
 

@@ -9,6 +9,8 @@ points in it, and extends the window when half of it has been used. With a windo
            4           8   [5]
            6          10   [10]     step 5 has been committed
 
+Some steps are also copied into slots (messages/slots.py): as many as `KEEPING_SHARE` of the time pays for.
+
 Saving only copies the state, so no choice made here can change a bit of it.
 
 A step is granted only when every machine has its batch. So workers can always reach the last granted step, and a save
@@ -35,6 +37,10 @@ MAX_OPEN_QUICK_SAVES = 8
 """The limit for saves that take less time than one window. They are small, and a window may need to hold several."""
 HEALING_PATIENCE_S = 5.0
 """Once commits have waited this long for the copies of earlier ones, saves that lack room are skipped."""
+KEEPING_SHARE = 0.012
+"""Filling slots may take this share of the time of a run that has had no failure."""
+KEEPING_OVERHEAD_S = 0.0005
+"""What the messages about one kept step cost a machine."""
 RETRY_SAVE_AFTER_S = 2.0
 MAX_TRIES_OF_A_SAVE = 4
 """A stop, or a machine that is leaving, gives up on its save when that has failed this often."""
@@ -58,6 +64,8 @@ class CheckpointInterval:
         """How long the last two saves took, without the time for which they waited for an earlier one."""
         self._settled_at = now
         self.step_s = 0.0
+        self.fill_s: float | None = None
+        """The time that the slowest machine takes to fill its slots, or None if some machine has none."""
         self.failures = 0
         self._began_at = now
 
@@ -78,6 +86,11 @@ class CheckpointInterval:
         return min(max(steps, MIN_STEPS_AHEAD), MAX_STEPS_AHEAD)
 
     @property
+    def has_long_steps(self) -> bool:
+        """Whether every step is followed by a grant."""
+        return self.steps_ahead == MIN_STEPS_AHEAD
+
+    @property
     def max_open_saves(self) -> int:
         """How many saves may be granted and not yet settled."""
         return MAX_OPEN_QUICK_SAVES if 0 < self.duration_s < TIME_AHEAD_S else MAX_OPEN_SAVES
@@ -89,11 +102,32 @@ class CheckpointInterval:
         the range that this leaves, the interval is as short as is affordable. It also leaves the disk time to finish,
         judged by the quicker of the last two saves, because one stall says nothing about the next save.
         """
-        seen_s = (now - self._began_at) / (1 + self.failures)
-        prior_s = self.ASSUMED_UPTIME_S / (1 + self.failures) ** 2
-        shortest_s, longest_s = (math.sqrt(2 * self.cost_s * uptime_s) for uptime_s in (seen_s, seen_s + prior_s))
+        shortest_s, longest_s = (math.sqrt(2 * self.cost_s * uptime_s) for uptime_s in self._uptimes_s(now))
         chosen_s = min(max(self.cost_s / self.AFFORDABLE_SHARE, shortest_s), longest_s)
         return max(chosen_s, 1.5 * min(self._busy_s), self.SHORTEST_S)
+
+    def steps_between_keeps(self, now: float) -> float:
+        """Returns how many steps pay for one that is kept. Once the run has failed, Young's formula may allow fewer.
+
+        Short steps are kept only once in a window, since the older slot is freed by the grant that follows.
+        """
+        if self.fill_s is None:
+            return math.inf
+        cost_s = self.fill_s + KEEPING_OVERHEAD_S
+        interval_s = cost_s / KEEPING_SHARE
+        if self.failures:
+            interval_s = min(interval_s, math.sqrt(2 * cost_s * self._uptimes_s(now)[1]))
+        if not self.step_s:
+            return 1 if interval_s <= self.SHORTEST_S else math.inf
+        return max(interval_s, 0.0 if self.has_long_steps else TIME_AHEAD_S) / self.step_s
+
+    def is_worth_a_commit(self, steps: int) -> bool:
+        """Returns whether to commit this many kept steps, and not run them again. A window of steps runs meanwhile."""
+        return (steps + MIN_STEPS_AHEAD) * self.step_s + self.SHORTEST_S >= min(self._busy_s)
+
+    def _uptimes_s(self, now: float) -> tuple[float, float]:
+        seen_s = (now - self._began_at) / (1 + self.failures)
+        return seen_s, seen_s + self.ASSUMED_UPTIME_S / (1 + self.failures) ** 2
 
 
 class BucketInterval(CheckpointInterval):
@@ -104,6 +138,26 @@ class BucketInterval(CheckpointInterval):
 
     def interval_s(self, now: float) -> float:
         return max(super().interval_s(now), self.cost_s / self.LARGEST_SHARE)
+
+
+class Keeps:
+    """The granted steps that are to be copied into slots, until each has finished."""
+
+    def __init__(self) -> None:
+        self.steps: list[int] = []
+        self._last = 0
+
+    def grant(self, step: int, every: float, last_save: int, is_saved: bool) -> None:
+        """Decides on a step that is being granted. A save serves as well, unless every step can be kept."""
+        if every <= 1 or (step - max(self._last, last_save) >= every and not is_saved):
+            self.steps.append(step)
+            self._last = step
+
+    def decide(self, step: int) -> bool:
+        """Takes a step off the list, and returns whether it was there."""
+        if was_granted := step in self.steps:
+            self.steps.remove(step)
+        return was_granted
 
 
 class StepWindow:
@@ -134,6 +188,7 @@ class StepWindow:
         self.has_skipped_save = False
         """Whether a save that was due has been left out, so that the steps need not wait for healing."""
         self.repeating = Repeating()
+        self.keeps = Keeps()
         self._is_closed = False
         self._healing_since: float | None = None
         self._granted_retries = 0
@@ -158,6 +213,7 @@ class StepWindow:
             self.settled,
             self._granted_retries,
             repeats=self.repeating.repeats,
+            keeps=tuple(self.keeps.steps),
         )
 
     @property
@@ -165,11 +221,12 @@ class StepWindow:
         """Whether any further step may be granted."""
         return self.run_until < self.last_step and not self._is_closed
 
-    def begin_uncommitted(self, step: int, saves_it: bool) -> None:
-        """Moves a new window to a step that the run has not committed itself."""
+    def begin_uncommitted(self, step: int, saves_it: bool, may_go_on: bool = False) -> None:
+        """Moves a new window to a step that the run has not committed. Unless it `may_go_on`, steps wait for that."""
         self.finished = self.run_until = self._last_save = step
         self.saves = [step] if saves_it or step == self.last_step else []
-        self.save_at(step)
+        if not may_go_on:
+            self.save_at(step)
 
     def save_at(self, step: int) -> None:
         """Asks for a save of this step when it is granted. The step after it then waits until the save has settled."""
@@ -262,7 +319,7 @@ class StepWindow:
             return False  # Workers that went on could no longer save the step again.
         if self._is_closed or self.run_until - self.finished > ahead // 2:
             return False
-        before = self.run_until
+        before, between_keeps = self.run_until, self._interval.steps_between_keeps(now)
         for step in range(before + 1, min(self.finished + ahead, self.last_step) + 1):
             if step - 1 in self._wanted and step - 1 in self.saves:
                 break  # This step is expected to fail, which would abandon the save before it.
@@ -275,6 +332,7 @@ class StepWindow:
                     break
                 self.has_skipped_save = True
             self.repeating.grant(step, self._may_hold_up_repeat(step))
+            self.keeps.grant(step, between_keeps, self._last_save, is_saved=step == self._last_save)
             self.run_until = step
         return self.run_until > before
 

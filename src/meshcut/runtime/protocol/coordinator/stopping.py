@@ -15,7 +15,8 @@ The simulator asserts these invariants (tests/simulation/stops.py):
 1. *No silent loss.* A stop that ends with no error and no `Outcome.unsaved` has committed every reported step.
 2. *The debt outlives its leader.* The command and every agent remember the furthest step, and the agents remember a
    stop. So a successor finishes what a dead leader began, although nobody has sent it a signal.
-3. *No needless loss.* While every machine is there or soon back, and the storage works, nothing is left unsaved.
+3. *No needless loss.* While every machine is there or soon back, and the storage works, nothing is left unsaved. But a
+   machine that has copies to hand over is held for only a few seconds while no step runs.
 4. *Every wait has a deadline,* so a stop ends. Only a save that is slow and still moves is waited for without one.
 """
 
@@ -25,7 +26,6 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.coordinator.bad_steps import Doubts
 from meshcut.runtime.protocol.coordinator.decisions import Decision, End, Leave, Tell
 from meshcut.runtime.protocol.coordinator.failures import Failures
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
@@ -33,6 +33,7 @@ from meshcut.runtime.protocol.coordinator.leadership import Leadership, Order, P
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.planned_ends import Party
 from meshcut.runtime.protocol.coordinator.storage_stalls import StorageStalls
+from meshcut.runtime.protocol.coordinator.training import Training
 from meshcut.runtime.protocol.messages import Outcome, Status
 
 ABSENCE_S = 5.0
@@ -56,10 +57,10 @@ class Stopping:
     """The coordinator's policy for being told to exit. Nothing else writes `Leadership.order` or `.reported`."""
 
     def __init__(
-        self, lead: Leadership, membership: Membership, doubts: Doubts, failures: Failures, stalls: StorageStalls
+        self, lead: Leadership, membership: Membership, training: Training, failures: Failures, stalls: StorageStalls
     ) -> None:
         self._lead, self._membership, self._stalls = lead, membership, stalls
-        self._doubts, self._failures = doubts, failures
+        self._doubts, self._interval, self._failures = training.doubts, training.interval, failures
         self._has_given_up = self._is_replacement = False
         self._ran_at = self._had_machines_at = lead.now
         self._led_at = float("-inf")
@@ -199,7 +200,8 @@ class Stopping:
     def _is_hopeless(self) -> bool:
         """Whether no generation will start in time. A machine that has copies to hand over cannot wait for long."""
         lead = self._lead
-        if self._failures.keep_coming or (self._holds_up_drain and lead.now - self._ran_at >= ABSENCE_S):
+        drain_limit_s = ABSENCE_S + self._interval.step_s  # Workers first finish the kernel that they were in.
+        if self._failures.keep_coming or (self._holds_up_drain and lead.now - self._ran_at >= drain_limit_s):
             return True
         is_short = self._membership.is_short and lead.now - max(lead.told_at, self._had_machines_at) >= ABSENCE_S
         return is_short or lead.now - max(lead.told_at, self._ran_at) >= self._limit_s

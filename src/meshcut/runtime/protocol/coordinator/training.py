@@ -14,6 +14,7 @@ from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.corruption import Corruption
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End, Tell
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.coordinator.keeping import Keeping
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership
 from meshcut.runtime.protocol.coordinator.pacing import BucketInterval, CheckpointInterval, StepWindow
@@ -40,6 +41,7 @@ class Training:
     ) -> None:
         self.interval = (BucketInterval if config.are_saves_dear else CheckpointInterval)(now)
         self.doubts = Doubts()
+        self.keeping = Keeping(membership, commits, self.interval)
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
         self.corruption = Corruption(membership, commits, log_queue, effects)
         self.resizing = Resizing(now, config, membership, effects)
@@ -59,15 +61,19 @@ class Training:
         placement: Placement | None,
         endpoints: tuple[m.Endpoint, ...],
         early_save: int | None,
+        kept: m.Kept | None,
     ) -> GenerationState:
-        """Returns a generation that goes on from the latest commit, on the working machines."""
+        """Returns a generation on the working machines, which goes on from a kept step or else the latest commit."""
         commits, working = self._commits, self._membership.working
         # A save of step 0 would take the place of all the commits, although no step has run.
         settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
         last_step = min(config.last_step, config.plan_until or config.last_step)
         window = StepWindow(settled, last_step, config.commit_every, self.interval, config.keep_every)
         commit = checkpoint.commit if checkpoint else config.parent
-        if commit and not checkpoint:
+        if kept:
+            # A second try runs no step beside the save, since that step may be what ends the generations.
+            window.begin_uncommitted(kept.save.step, saves_it=True, may_go_on=self.keeping.rescues == 1)
+        elif commit and not checkpoint:
             window.begin_uncommitted(commit.step, config.copies_parent)
         if early_save is not None:
             window.save_at(early_save)
@@ -75,14 +81,19 @@ class Training:
             window.save_at(step - 1)
         checkpoint = checkpoint and msgspec.structs.replace(checkpoint, spares=self._membership.spares())
         identity = commits.log.retained.identity if commits.log else None
-        start = m.Start(window.finished, checkpoint, placement, endpoints, identity)
+        start = m.Start(window.finished, checkpoint, placement, endpoints, identity, kept=kept.save if kept else None)
         # A run that is to stop at a NaN does so even if the NaN only spreads from one that an earlier command allowed.
         nans = commit.nans if commit and not config.stops_on_nan else ()
-        if checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
+        if kept:
+            nans = kept.nans
+        if kept and kept.data:
+            commits.batches.begin_at(kept.data)
+        elif checkpoint and checkpoint.commit.data and checkpoint.commit.save != config.commit_of_other_data:
             commits.batches.begin_at(checkpoint.commit.data)
         cursor = commits.batches.cursor_after(start.step)
         start = msgspec.structs.replace(start, disabled_features=commits.batches.disabled_features, cursor=cursor)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
+        state.rescue = kept
         state.ends = PlannedEnds(window, state.confirming, min(self.doubts.last_reported(config), last_step))
         state.ends.program_until = last_step if last_step < config.last_step else None
         if commits.log and not commits.is_going_back:
@@ -102,6 +113,18 @@ class Training:
                 self._record("save_failed", step=self._commits.step, reason=error)
             yield Tell.WORKING
         yield from self.corruption.judge_checks(config, state)
+        yield from self._take_steps(now, config, state)
+        if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
+            yield Tell.WORKING
+
+    def committed(self, now: float, config: CoordinatorConfig, state: GenerationState) -> Iterator[Decision]:
+        """Takes a commit of the running generation. That of a rescue releases the events that have waited for it."""
+        if state.rescue:
+            state.rescue = None
+            self._record("resume", step=state.start.step, generation=state.generation)
+            yield from self._take_steps(now, config, state)
+
+    def _take_steps(self, now: float, config: CoordinatorConfig, state: GenerationState) -> Iterator[Decision]:
         for done in state.take_finished(now):
             self._membership.stepped_in = state.generation
             if state.bad_step or (config.stops_on_nan and state.unlogged_nans):
@@ -111,8 +134,8 @@ class Training:
             self._take_step(now, config, state, done, is_repeated)
             if not (state.bad_step or (config.stops_on_nan and state.unlogged_nans)):
                 state.reported = done.step
-        if member.status.batches_failed and state.window.save_before_failure(member.status.batches_until):
-            yield Tell.WORKING
+            # A NaN has to be in the log before any later commit, which protects the one before it.
+            self.keeping.take(config.program, state, done.step, is_sound=not (state.bad_step or state.unlogged_nans))
 
     def _take_step(
         self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics, is_repeated: bool
@@ -125,6 +148,7 @@ class Training:
             self._record("first_nans", step=step, found=msgspec.to_builtins(done.first_nans))
         if self.doubts.is_first_sight(state.generation, step, bool(done.failed_check or (nan and config.stops_on_nan))):
             state.bad_step = BadStep(step, None, now)
+            self.keeping.forget()  # An earlier step may have been computed wrongly.
             symptom = "failed a check" if done.failed_check else "made a NaN"
             self._record("waiting", reason=f"step {step} {symptom}, and is run again once the one before is committed")
             return
@@ -184,6 +208,9 @@ class Training:
             self._log_queue.ask(s.RecordNan(nan))
         elif self._log_queue.idle and (report := state.complete_save()):
             yield from self._settle_save(now, config, state, report, is_stopping)
+        if state.rescue and state.start.step not in window.saves:
+            yield Abort(Fault(Cause.MOVE, f"step {state.start.step} cannot be saved, so the run goes back"))
+            return
         yield from self._move_ranks(now, state)
         yield from self._grow(state)
         if state.ends.is_reached or state.bad_step or (config.stops_on_nan and state.unlogged_nans):
@@ -192,6 +219,8 @@ class Training:
         had_skipped_save = window.has_skipped_save
         if window.extend(now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
             commits.discard_failed_save(state)
+            yield Tell.WORKING
+        if self.keeping.is_news and self.interval.has_long_steps:  # Otherwise the next grant is soon enough.
             yield Tell.WORKING
         if window.has_skipped_save and not had_skipped_save:
             self._record("waiting", reason="the kept commits are being copied again; until then steps go on unsaved")
@@ -223,7 +252,7 @@ class Training:
             return
         if window.save_before_failure(dispute.step - 1):
             yield Tell.WORKING
-        if max(window.settled, state.start.step) >= dispute.step - 1:
+        if max(window.settled, state.start.step) >= dispute.step - 1 and not state.rescue:
             suspect = min(members[dispute.agent].ranks) if dispute.agent else None
             yield Abort(Fault(Cause.ERROR, dispute.reason, suspect, dispute.step))
 

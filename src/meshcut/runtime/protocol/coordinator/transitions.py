@@ -61,13 +61,15 @@ class Transitions:
             lead.phase = Phase.GATHERING
             return
         lead.state, lead.phase = state, Phase.RUNNING
-        if not (self.is_first_generation or self._training.doubts.is_replayed(state.generation, state.start.step)):
+        is_silent = self.is_first_generation or self._training.doubts.is_replayed(state.generation, state.start.step)
+        if not (is_silent or state.rescue):
             self._record("resume", step=state.start.step, generation=state.generation)
         self._assignments.broadcast()
 
     def fail(self, fault: Fault) -> None:
         """Ends the running generation, and asks the log for the next. A later call may supply a better explanation."""
         lead = self._lead
+        self._training.keeping.failed(fault)
         if lead.state:
             lead.state.fault = m.root_cause(lead.state.fault, fault)
         if state := lead.running:
@@ -127,6 +129,7 @@ class Transitions:
         lead.auditing = Auditing(lead.config.audit, self._log_queue, self._effects)
         lead.phase, lead.generation, lead.state = Phase.STANDBY, 0, None
         lead.commits.leave_to_successor()
+        self._training.keeping.forget()
         for member in self._membership.members.values():
             member.ranks = ()
 

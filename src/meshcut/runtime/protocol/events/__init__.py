@@ -15,6 +15,7 @@ from meshcut.runtime.protocol.events.agent import (
     CoordinatorSaid,
     Discard,
     FetchProgram,
+    FreeSlots,
     HandedOver,
     HandOver,
     HangUp,

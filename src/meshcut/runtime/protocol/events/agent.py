@@ -53,6 +53,8 @@ class ProgramFetched(Event, frozen=True):
     step_deadline_s: float = STEP_DEADLINE_S
     directory: str = ""
     has_caller: bool = False
+    fill_s: float | None = None
+    """An estimate of how long a worker takes to fill a slot, or None if this machine is to have no slots."""
 
 
 class ChildStarted(Event, frozen=True):
@@ -60,6 +62,8 @@ class ChildStarted(Event, frozen=True):
 
     child: int
     pid: int
+    slot_file: str = ""
+    """The path of a worker's file of slots, which lasts until FreeSlots."""
 
 
 class ChildSaid(Event, frozen=True):
@@ -183,6 +187,12 @@ class HangUp(Effect, frozen=True):
 
 class Kill(Effect, frozen=True):
     """Kill a child's process at once."""
+
+    child: int
+
+
+class FreeSlots(Effect, frozen=True):
+    """Free the file of slots that a child had."""
 
     child: int
 

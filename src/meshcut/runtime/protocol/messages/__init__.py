@@ -26,6 +26,7 @@ from meshcut.runtime.protocol.messages.common import (
 )
 from meshcut.runtime.protocol.messages.delays import Cost, Costs, Slowdown, Stall
 from meshcut.runtime.protocol.messages.faults import Cause, Fault, root_cause
+from meshcut.runtime.protocol.messages.slots import Kept, Slot, SlotOffer
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 from meshcut.runtime.protocol.messages.within_machine import (
     Abort,
@@ -48,6 +49,7 @@ from meshcut.runtime.protocol.messages.within_machine import (
     Returned,
     Saved,
     SetBatchReady,
+    SlotFilled,
     StepDone,
     ToLoader,
     ToWorker,

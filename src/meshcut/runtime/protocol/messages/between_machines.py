@@ -20,6 +20,7 @@ from meshcut.runtime.protocol.messages.common import (
 )
 from meshcut.runtime.protocol.messages.delays import Costs, Slowdown, Stall
 from meshcut.runtime.protocol.messages.faults import Fault
+from meshcut.runtime.protocol.messages.slots import Kept, SlotOffer
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S
 from meshcut.runtime.protocol.repeats import Checks, Repeats
 from meshcut.runtime.protocol.set_batches import SetGrant, SetOffer
@@ -100,6 +101,7 @@ class Status(Message, frozen=True, omit_defaults=True):
     """The worst of the slowdowns that are waits for storage. A batch that has been stuck for longer would hide it."""
     log_extent: LogExtent = LogExtent()
     """How far the commit log is known to have come. It reveals a log that has lost entries."""
+    slot_offer: SlotOffer = SlotOffer()
     joined: int = 0
     """The latest generation that the machine has joined. The remaining fields are about that generation."""
     finished: int = 0
@@ -167,6 +169,8 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     repeats: Repeats = Repeats()
     sets: SetGrant = SetGrant()
     confirm: Confirm | None = None
+    keeps: tuple[int, ...] = ()
+    """The unfinished steps that are to be copied into slots."""
 
 
 class Heirs(msgspec.Struct, frozen=True):
@@ -242,6 +246,9 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """Whether the whole run was told to stop."""
     reported: int = 0
     """The furthest step that an earlier generation has reported."""
+    kept_save: Save | None = None
+    kept: Kept | None = None
+    """The step that is kept in slots, and its record until the machine has reported having that."""
     twin: str = ""
     """For a machine that is leaving, another that stays and uses the same directory."""
     stall_limit_s: float = STALL_LIMIT_S

@@ -111,7 +111,7 @@ class Start(msgspec.Struct, frozen=True):
 
     step: int
     checkpoint: Checkpoint | None
-    """The commit of `step`, or None if the state is to be initialised."""
+    """The latest commit, or None if there is none. It is that of `step`, unless `kept` is set."""
     placement: Placement | None
     """Which machines keep copies of which shards, or None on a shared file system."""
     endpoints: tuple[Endpoint, ...]
@@ -122,7 +122,10 @@ class Start(msgspec.Struct, frozen=True):
     """The `DataRecord.disabled_features` with which its batches are made."""
     cursor: Cursor = Cursor()
     """Where the data stands after `step`."""
+    kept: Save | None = None
+    """In a rescue, the kept step. Workers take their state from its slots, and first save that."""
 
     def save_of(self, generation: int, step: int) -> Save:
         """Returns the save that holds the state after a step of the generation that begins so, if any does."""
-        return self.checkpoint.commit.save if self.checkpoint and step == self.step else Save(generation, step)
+        is_restored = step == self.step and not self.kept
+        return self.checkpoint.commit.save if self.checkpoint and is_restored else Save(generation, step)

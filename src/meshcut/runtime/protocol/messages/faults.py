@@ -18,6 +18,8 @@ class Cause(enum.IntEnum):
     """This one is no fault. The generation ended after a commit, so that ranks could move to a spare."""
     HANG = enum.auto()
     CRASH = enum.auto()
+    SLOT = enum.auto()
+    """A rescue has found a slot missing or changed."""
     STRAGGLER = enum.auto()
     DEADLINE = enum.auto()
     STORAGE = enum.auto()
@@ -47,6 +49,12 @@ class Fault(msgspec.Struct, frozen=True):
     """The rank of that worker. If a link has failed, it is at the other end, and may be to blame as well."""
     awaits_shards: bool = False
     """Whether the machines that may have a shard's only copies are away. They are waited for with no limit."""
+
+    @property
+    def leaves_state_sound(self) -> bool:
+        """Whether it is the loss of a process or a link. Any other fault may come of wrong bits in an earlier step."""
+        is_silence = self.cause is Cause.HANG and self.suspect is not None  # A deadlock names nobody.
+        return is_silence or self.cause in (Cause.LINK, Cause.COORDINATOR, Cause.MACHINE, Cause.CRASH, Cause.STRAGGLER)
 
 
 def root_cause(known: Fault | None, new: Fault) -> Fault:

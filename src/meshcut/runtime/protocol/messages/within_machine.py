@@ -15,6 +15,7 @@ from meshcut.runtime.protocol.messages.common import (
     StepMetrics,
 )
 from meshcut.runtime.protocol.messages.faults import Cause, Fault
+from meshcut.runtime.protocol.messages.slots import Slot
 from meshcut.runtime.protocol.repeats import Checked, ExtraRunDone, Repeats
 from meshcut.runtime.protocol.set_batches import SetGrant
 
@@ -45,6 +46,8 @@ class Lease(Message, frozen=True):
     repeats: Repeats = Repeats()
     sets: SetGrant = SetGrant()
     confirm: Confirm | None = None
+    keeps: tuple[tuple[int, int], ...] = ()
+    """The steps to copy into slots, each with the index of its slot."""
 
 
 class Join(Message, frozen=True):
@@ -55,6 +58,10 @@ class Join(Message, frozen=True):
     lease: Lease
     machine_ranks: tuple[int, ...]
     """All the ranks on this machine. They determine where the worker finds its part of each batch."""
+    slot_file: str = ""
+    """The file of the worker's own slots, if it has any."""
+    slot: Slot | None = None
+    """In a rescue, where the rank's state is."""
 
 
 class Abort(Message, frozen=True):
@@ -160,6 +167,16 @@ class StepDone(Message, frozen=True):
     """How long those waits took."""
 
 
+class SlotFilled(Message, frozen=True):
+    """Reports that a slot holds the state after a step. It comes before that step's StepDone."""
+
+    generation: int
+    step: int
+    index: int
+    hash: int
+    took_s: float
+
+
 class Returned(Message, frozen=True):
     """Reports that the worker has finished a call, and has written its results."""
 
@@ -242,6 +259,7 @@ FromChild = (
     | CannotLoad
     | HasState
     | StepDone
+    | SlotFilled
     | Checked
     | ExtraRunDone
     | Returned

@@ -1,0 +1,116 @@
+"""One machine's slots: which step goes into which, what each holds, and when a dead worker's file can go.
+
+messages/slots.py explains the whole. The labels are here and not in the files, and a slot loses its label before any
+worker may write to it again. So a label never describes a slot that is half written.
+"""
+
+import statistics
+from collections import deque
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from meshcut.checkpoint import Save
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.agent.progress import MachineProgress
+
+SLOTS = 2
+
+
+@dataclass
+class _Label:
+    """One step's slots. The step has the same index in every worker's file."""
+
+    index: int
+    filled: dict[int, m.Slot] = field(default_factory=dict)
+    fill_s: float = 0.0
+
+
+class MachineSlots:
+    """The agent's policy for its slots. It appends to the agent's `effects`."""
+
+    def __init__(self, effects: list[s.Effect]) -> None:
+        self._effects = effects
+        self._kept: m.Kept | None = None
+        self._labels: dict[Save, _Label] = {}
+        self._ranks: tuple[int, ...] = ()
+        self._files: dict[int, str] = {}
+        """The file of each worker that is alive, or whose slots are still needed."""
+        self._fill_s: deque[float] = deque(maxlen=3)
+        """The last few times that filling took. It is empty if the machine has no slots."""
+
+    def reset(self, expected_fill_s: float | None) -> None:
+        """Takes another program. Without an estimate, that has no slots on this machine."""
+        self.forget()
+        self._fill_s.clear()
+        self._fill_s.extend(() if expected_fill_s is None else [expected_fill_s])
+
+    def forget(self) -> None:
+        """Gives up all that the slots hold."""
+        self._kept, self._labels = None, {}
+
+    def add_file(self, child: int, file: str) -> None:
+        """Notes the file that a new worker will fill."""
+        if file:
+            self._files[child] = file
+
+    def file_of(self, child: int) -> str:
+        """Returns that file, or "" if the worker is to fill none."""
+        return self._files.get(child, "") if self._fill_s else ""
+
+    def offer(self, is_running: bool) -> m.SlotOffer:
+        """Returns the `Status.slot_offer`."""
+        if not self._fill_s:
+            return m.SlotOffer()
+        whole = tuple(save for save, label in self._labels.items() if len(label.filled) == len(self._ranks))
+        known, kept = self._kept.save if self._kept else None, None if is_running else self._kept
+        return m.SlotOffer(statistics.median_low(self._fill_s), self._ranks, whole, known, kept)
+
+    def follow(self, assignment: m.Assignment) -> None:
+        """Takes the leader's word on which step is kept. A later leader that knows of none has no use for any."""
+        if assignment.kept or (self._kept and self._kept.save != assignment.kept_save):
+            self._kept = assignment.kept
+        if assignment.kept_save is None:
+            self._labels = {save: one for save, one in self._labels.items() if save.generation == assignment.generation}
+
+    def begin(self, progress: MachineProgress) -> dict[int, m.Slot] | None:
+        """Returns the slot from which each rank begins a generation, if that is a rescue, or None if one is missing."""
+        save = progress.start.kept
+        self._labels = {save: self._labels[save]} if save and save in self._labels else {}
+        self._ranks = progress.ranks
+        if save is None:
+            return {}
+        filled = self._labels[save].filled if self._labels else {}
+        return filled if filled.keys() == set(progress.ranks) else None
+
+    def allot(self, progress: MachineProgress) -> tuple[tuple[int, int], ...]:
+        """Frees the slots of steps that the leader has passed over, and returns the `Lease.keeps`."""
+        if not (self._labels or progress.grant.keeps):
+            return ()
+        wanted = [Save(progress.generation, step) for step in progress.grant.keeps]
+        needed = {*wanted, self._kept.save if self._kept else None}
+        self._labels = {save: label for save, label in self._labels.items() if save in needed}
+        # Until a rescue is committed, a dead worker's file takes the memory that its successor's would.
+        if self._fill_s and not progress.is_rescuing:
+            free = sorted(set(range(SLOTS)) - {label.index for label in self._labels.values()})
+            waiting = [save for save in wanted if save not in self._labels and save.step > progress.finished]
+            self._labels |= {save: _Label(index) for save, index in zip(waiting, free, strict=False)}
+        return tuple((save.step, self._labels[save].index) for save in wanted if save in self._labels)
+
+    def filled(self, child: int, rank: int, report: m.SlotFilled) -> None:
+        """Takes a worker's report."""
+        label = self._labels.get(Save(report.generation, report.step))
+        if label is None or label.index != report.index:
+            return
+        label.filled[rank] = m.Slot(self._files[child], report.index, report.hash)
+        label.fill_s = max(label.fill_s, report.took_s)
+        if len(label.filled) == len(self._ranks):
+            self._fill_s.append(label.fill_s)
+
+    def sweep(self, children: Collection[int]) -> None:
+        """Frees the files of the workers that are gone, once no label names them."""
+        if gone := self._files.keys() - children:
+            named = {slot.file for label in self._labels.values() for slot in label.filled.values()}
+            for child in sorted(child for child in gone if self._files[child] not in named):
+                del self._files[child]
+                self._effects.append(s.FreeSlots(child))

@@ -1,0 +1,22 @@
+"""Decides whether a machine gives its workers slots (see protocol/messages/slots.py)."""
+
+from meshcut.runtime.config import Program
+
+OTHER_BYTES = 512 << 20
+"""What is left for the agent, the batch loader and the standby worker."""
+FILL_BYTES_PER_S = 2e9
+FILL_S_PER_LEAF = 1e-5
+"""These two give the first estimate of the time to fill a slot. Measurements then replace it."""
+
+
+def expected_fill_s(program: Program, workers: int, room_bytes: int) -> float | None:
+    """Returns about how long a worker takes to fill a slot, or None if the plan or the machine has no room for slots.
+
+    A caller that drives a run repeats its own orders after a fault, and a scratch run commits nothing.
+    """
+    bundle = program.bundle
+    if not bundle.slot_bytes or program.caller_port or program.inspection:
+        return None
+    if workers * (bundle.process_bytes + bundle.slot_bytes) + OTHER_BYTES > room_bytes:
+        return None
+    return sum(leaf.block_bytes / FILL_BYTES_PER_S + FILL_S_PER_LEAF for leaf in bundle.state)
