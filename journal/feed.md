@@ -43,6 +43,35 @@ Large blocks that are read side by side give another order than `TokenFiles` alo
 - A call from the job's own thread went unnoticed, because a nested block counted as a second run.
 - A fork after given batches went back in the data, since a change of the data dropped what a lagging place had yet to skip.
 
+An independent test then found seven ways to repeat or skip examples with exit code 0:
+
+| Find | Cause | Now |
+|---|---|---|
+| A source moved into a feed, or out of one, got another shuffle (two finds) | Whether it followed the run's seed depended on how the job had it | The seed is recorded with the place. |
+| A subclass's `__call__` was ignored | Any source stood for a feed | Such an object is a plain function. |
+| A fork ignored a `--place` that its parent had had | The answer was inherited | A new fork forgets it. |
+| `keep` on a shuffled stream that had grown inside its last window | Only indexed sources were checked | The window must be as long as it was. |
+| A renamed source in a later stage began again | Names were matched only under `--allow-change` | They always are. |
+| A new stream of paths took over another's place | The hash left out absolute paths | Their ends count, and a hash that leaves anything out moves no place to a new name. |
+
+## Measurements
+
+[benchmarks/feed.py](../benchmarks/feed.py), on four cores of a busy machine.
+
+| Seconds from the command's start to its first step, on a mapped and shuffled Hugging Face stream | In turn |
+|---|---|
+| After step 10 | 7.9, 7.7, 7.8, 9.3 |
+| After step 100,000 | 8.4, 7.9, 12.2, 9.4 |
+
+One of the four pairs misses the 2 s that were the aim. The audit then reads those 100,000 batches again in 180 s, beside the training, and the command does not exit with 0 before that.
+
+| Milliseconds of one core for 256 rows | Feed | Grain |
+|---|--:|--:|
+| Packing arrays into 4,096 tokens | 103 | 167 |
+| An eighth of those rows | 13 | |
+| Mixing 2 datasets of small images | 12 | 17 |
+| Mixing 100 | 31 | 25 |
+
 ## What older bug scripts may expect now
 
 | Scripts | Before | Now | Test |

@@ -1,5 +1,6 @@
 """A source goes on from its place while it has its records. One that has changed is refused until `--place` answers."""
 
+import contextlib
 import dataclasses
 
 import numpy as np
@@ -163,6 +164,47 @@ def test_a_source_keeps_its_place_while_it_is_away_and_under_a_new_name():
         run.train(build(**firsts), steps, may_change=True)
     assert run.rows()[:12] == [*range(8), *range(1000, 1004)] and sorted(run.rows()[12:]) == [0, 1, 8, 9]
     assert run.notes == ['"web" goes on with example 8.', '"again" begins at its start.']
+
+
+def test_a_source_that_returns_under_another_name_in_a_later_stage_needs_no_flag():
+    def build(weights):
+        return lambda: Feed(
+            {name: Examples(NUMBERS + (name != "web") * 1000) for name in ("web", "code", "python")}, weights, 2
+        )
+
+    run = Run().train(build({"code": 1}), 2).train(build({"web": 1}), 4, may_change=True)
+    assert run.train(build({0: {"web": 1}, 5: {"python": 1}}), 6).rows()[-2:] == [1004, 1005]
+
+
+@pytest.mark.parametrize("kind", [Stream, Examples])
+def test_a_new_name_takes_over_no_place_by_a_hash_that_leaves_something_out(kind):
+    def build(name):
+        paths = [f"/data/{name}/train/{number}" for number in range(50)]
+        return lambda: Feed({name: kind(paths)}, batch_size=2, collate=lambda x: np.array([int(y[17:]) for y in x]))
+
+    run = Run().train(build("cats"), 3)
+    with pytest.raises(BadInput, match="--place dogs=keep"):
+        run.train(build("dogs"), 4, may_change=True)
+    assert run.train(build("dogs"), 4, place={"dogs": "start"}).rows()[6:] == [0, 1]
+
+
+@pytest.mark.parametrize(("taken", "is_kept"), [(8, True), (32, True), (40, False), (44, True)])
+def test_a_shuffled_stream_that_has_grown_keeps_its_place_unless_that_is_in_its_last_window(taken, is_kept):
+    def build(size):
+        return lambda: Feed(Stream(list(NUMBERS[:size]), shuffle=True, window=16), batch_size=4)
+
+    run = Run().train(build(44), taken // 4)
+    with contextlib.nullcontext() if is_kept else pytest.raises(BadInput, match="has grown or shrunk"):
+        rows = run.train(build(60), 26, place={"data": "keep"}).rows()
+        assert sorted(rows[44:] if taken == 44 else rows[:60]) == list(range(60))
+
+
+def test_a_source_keeps_its_order_whether_it_is_alone_or_in_a_feed(tokens):
+    files = tokens(0, 1000)
+    builds = [lambda: TokenFiles(files, 4, 4), lambda: Feed({"web": TokenFiles(files, length=4)}, batch_size=4)]
+    for first, second in (builds, builds[::-1]):
+        run = Run(seed=7).train(first, 8).train(second, 16, may_change=True)
+        assert len({row[0] for row in run.rows("inputs")}) == 64
 
 
 def test_unnamed_data_that_comes_back_goes_on():

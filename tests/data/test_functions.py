@@ -147,6 +147,33 @@ def test_a_feed_takes_over_from_a_function_once_it_is_told_to():
     assert run.rows() == list(range(22))
 
 
+def test_a_shuffle_stays_the_same_between_a_function_and_a_feed():
+    def feed():
+        return Feed(Examples(NUMBERS[:60], shuffle=True), batch_size=4)
+
+    def function(*start, **options):
+        return lambda: FUNCTIONS["wrapped"](Examples(NUMBERS[:60], 4, shuffle=True).starting(*start, **options))
+
+    run = Run(seed=7).train(function(0, 0), 5).train(feed, 15, place={"data": "keep"})
+    assert sorted(run.rows()) == list(range(60))
+    run = Run(seed=7).train(feed, 5)
+    with pytest.raises(BadInput, match="Add seed=7"):
+        run.train(function(5, 20), 10, may_change=True)
+    run.train(function(5, 20, seed=7), 10, may_change=True).train(feed, 15, place={"data": "keep"})
+    assert sorted(run.rows()) == list(range(60))
+
+
+@pytest.mark.parametrize("base", [Examples, Feed, Schedule])
+def test_a_subclass_that_has_its_own_call_is_a_function(base):
+    class Negated(base):
+        def __call__(self, step):
+            return -np.asarray(super().__call__(step + 1))
+
+    given = {Examples: (NUMBERS, 2), Feed: (NUMBERS, None, 2), Schedule: ({0: Examples(NUMBERS, 2)},)}[base]
+    assert Run().train(lambda: Negated(*given), 2).rows() == [-2, -3, -4, -5]
+    assert Run().train(lambda: Schedule({0: Negated(*given)}), 2).rows() == [-2, -3, -4, -5]
+
+
 def test_a_feed_that_a_function_calls_is_not_moved_and_may_not_change():
     def build(weight):
         feed = Feed({"a": Examples(NUMBERS), "b": Examples(NUMBERS + 5000)}, {"a": 1, "b": weight}, 4)

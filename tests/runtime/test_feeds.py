@@ -107,6 +107,12 @@ def test_a_changed_source_is_refused_then_placed_and_its_steps_can_be_replayed_a
             run.result()
 
 
+def test_a_fork_carries_out_an_answer_that_its_parent_was_given_too(tmp_path):
+    parent = inputs_of(start(tmp_path / "parent", 3, "--place=web=start"))
+    fork = inputs_of(start(tmp_path / "fork", 4, "--fork-from", tmp_path / "parent", "--place=web=start"))
+    assert min(fork[4]) == min(parent[1]) == list(range(8))
+
+
 def test_open_and_train_take_turns_on_a_feed(tmp_path):
     def job():
         return feed_job.build({"data": 2}, PLAIN)

@@ -25,6 +25,25 @@ def uncalled(sources: Iterable[Source]) -> list[Called]:
     return [Called(each.order_hash, each.rows_a_call) for each in sources if is_callable(each) and not each.start]
 
 
+def require_same_orders(cursor: Cursor, sources: Iterable[Source]) -> None:
+    """Refuses a function that takes over from a feed in the middle of a pass, but with another seed for its order."""
+    seeded = {each.fingerprint: each.seed for each in cursor.sources.values() if each.seed}
+    for source in (
+        each for each in sources if seeded and each.start and (each.is_shuffled or isinstance(each, Stream))
+    ):
+        assert source.start
+        read = source.of_batches if isinstance(source, Stream) else source
+        example, size = source.start.examples(source.start.offset_from)[0], read.form.size
+        is_new = all(each.order != source.order_hash for each in cursor.called)
+        seed = seeded.get(read.hash_records()) if is_new and (example % size if size else example) else None
+        if seed not in (None, source.seed_of_calls):
+            raise BadInput(
+                "The order of the job's source has followed the run's seed, and that of a source which a function "
+                f"calls does not. So the rest of its pass would repeat and skip examples. Add seed={seed} to its "
+                "`starting`."
+            )
+
+
 def after_a_change(
     cursor: Cursor, step: int, held: Sequence[Called], coming: Sequence[Called], may_have_others: bool
 ) -> Cursor:

@@ -24,6 +24,7 @@ class Trace(NamedTuple):
     counts_tokens: bool = False
     rank: int = 0
     """A trace of a higher rank is newer."""
+    seed: int = 0
 
     def is_of(self, order: int, step: int) -> bool:
         """Returns whether it is that of a source with this `order_hash`, in a run of so many steps."""
@@ -93,14 +94,14 @@ def traced(feed: Feed, traces: list[Trace], step: int) -> dict[str, tuple[Standi
     found = {}
     for name in {name for stage in feed.stages for name in stage.sources}:
         candidates = [
-            (trace.rank, trace.position * (1 if trace.counts_tokens else source.form.length or 1), source)
+            (trace.rank, trace.position * (1 if trace.counts_tokens else source.form.length or 1), trace.seed, source)
             for source in filter(_counts_rows, feed.sources_of(name) if traces else ())
             for trace in traces
             if trace.is_of(source.order_hash, step)
         ]
         if candidates:
-            _, position, source = max(candidates, key=lambda each: each[:2])
-            found[name] = standing_at(source, -(-position // (source.form.length or 1)), step), source
+            _, position, seed, source = max(candidates, key=lambda each: each[:2])
+            found[name] = standing_at(source, -(-position // (source.form.length or 1)), step, seed), source
     return found
 
 
@@ -115,17 +116,17 @@ def in_doubt(feed: Feed, traces: list[Trace], step: int, may_have_others: bool) 
         if len(sources) == len({each.order for each in others}) == 1 and _counts_rows(source):
             newest = max(others, key=lambda each: each.rank)
             unit = (source.form.length or 1) if newest.counts_tokens else 1
-            found[name] = standing_at(source, -(-newest.position // unit), step)
+            found[name] = standing_at(source, -(-newest.position // unit), step, newest.seed)
             if source.is_shuffled:  # Its order has changed with its size, so only the end of a pass can be kept.
                 found[name] = replace(found[name], places={})
     return {name: replace(standing, fingerprint=IN_DOUBT) for name, standing in found.items()}
 
 
-def standing_at(source: Source, position: int, step: int) -> Standing:
+def standing_at(source: Source, position: int, step: int, seed: int = 0) -> Standing:
     """Returns the standing of an indexed source, or of a stream of whole batches, after so many rows."""
     if isinstance(source, Streamed):
-        return Standing(None, source.form, {0: Place(step, taken=position, digest=None)})
-    return Standing(None, source.form, {0: advanced(Place(step), position, source.form.size, step)})
+        return Standing(None, source.form, {0: Place(step, taken=position, digest=None)}, seed=seed)
+    return Standing(None, source.form, {0: advanced(Place(step), position, source.form.size, step)}, seed=seed)
 
 
 def _counts_rows(source: Source) -> bool:

@@ -69,15 +69,18 @@ class Standing(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     """By lane. A source that has no lanes has the key 0."""
     answer: str = ""
     """The last `--place` that was carried out, so that a command which is run again does not repeat it."""
+    seed: int | None = None
+    """The seed that its order follows. It stays with the place, however the job has the source later."""
 
 
-class Called(msgspec.Struct, frozen=True, array_like=True):
+class Called(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """A source that a plain `batch` function has called. It is never moved, and is recorded only to notice changes."""
 
     order: int
     batch_size: int
     reached: int = 0
     """The example after the furthest call."""
+    seed: int = 0
 
 
 class Offset(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -179,7 +182,7 @@ class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
         """Returns the cursors after a step."""
         before, now = self.now.sources, self.now.after(reports)
         moved = (name for name, standing in now.sources.items() if standing is not before.get(name))
-        undone = {name: before.get(name) or Standing(None, now.sources[name].form) for name in moved}
+        undone = {name: before.get(name) or replace(now.sources[name], places={}) for name in moved}
         return Cursors(step, now, self.first, undone)
 
     def to_store(self) -> "Cursors":
@@ -195,7 +198,7 @@ def find_misread(reports: Mapping[str, Reached]) -> tuple[str, str, str] | None:
     seen: dict[tuple[str, int | None], tuple[object, str]] = {}
     for machine, report in reports.items():
         for name, standing in report.sources.items():
-            facts: dict[int | None, object] = {None: (standing.fingerprint, standing.form)}
+            facts: dict[int | None, object] = {None: (standing.fingerprint, standing.form, standing.seed)}
             facts |= {lane: replace(place, bookmark=None) for lane, place in standing.places.items()}
             for lane, fact in facts.items():
                 first, its_machine = seen.setdefault((name, lane), (fact, machine))

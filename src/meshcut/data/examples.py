@@ -16,7 +16,7 @@ from meshcut.errors import BadInput, DataFault
 
 _IN_MEMORY = (list, tuple, np.ndarray, np.memmap)
 _FIRST_EXAMPLES, _SPACED_EXAMPLES, _FURTHEST_EXAMPLE = 8, 16, 1 << 20
-"""The order of a dataset that is not in memory shows in so many of its first examples, and of evenly spaced ones."""
+"""The order of a dataset shows in so many of its first examples, and of evenly spaced ones."""
 
 
 class Examples(Indexed):
@@ -84,10 +84,9 @@ class Examples(Indexed):
         count = self.examples_a_pass
         with aside_from_random_numbers():
             facts: list[Any] = [count, self.is_shuffled, self.hash_corpus()]
-            if type(self._dataset) not in _IN_MEMORY:
-                reach = min(count, _FURTHEST_EXAMPLE)
-                indices = {*range(min(count, _FIRST_EXAMPLES)), *range(0, reach, max(reach // _SPACED_EXAMPLES, 1))}
-                facts += [self._hash_example(index) for index in sorted(indices)]
+            reach = min(count, _FURTHEST_EXAMPLE)
+            indices = {*range(min(count, _FIRST_EXAMPLES)), *range(0, reach, max(reach // _SPACED_EXAMPLES, 1))}
+            facts += [self._hash_example(index) for index in sorted(indices)]
         return hash_record(facts)
 
     def _hash_example(self, index: int) -> int:

@@ -19,7 +19,7 @@ from meshcut.data.cursor import Cursor
 from meshcut.data.mixture import Stage
 from meshcut.data.reader import Draw, Reader
 from meshcut.data.records import detached, hash_record
-from meshcut.data.sources import Indexed, Source, Streamed, positive
+from meshcut.data.sources import Indexed, Source, Streamed, has_own_call, positive
 from meshcut.data.stacking import Records, in_parts
 from meshcut.errors import BadInput
 from meshcut.nests import in_order_of, map_nests
@@ -167,7 +167,7 @@ class Feed:
             sample=lambda: self._like(draw.stage),
             same_everywhere=_is_same_everywhere(draw.stage),
             seed=hash_record([seed, draw.step, rows.start]),
-            run_seed=seed,
+            run_seed=draw.seed_of_first,
             positions=draw.positions and draw.positions[rows.start : rows.stop],
             may_be_lazy=not self._transform and self._parts == 1,
         )
@@ -220,6 +220,8 @@ def _named(sources: Any) -> dict[str, Source]:
         )
     named = {require_name(name): as_source(given, name) for name, given in sources.items()}
     for name, source in named.items():
+        if has_own_call(source):
+            raise BadInput(f'"{name}" has a `__call__` of its own, which a Feed would not use. Give it a `transform`.')
         if source.start:
             raise BadInput(f'"{name}" comes from `starting`, which is for functions. In a Feed, use --place {name}=N.')
     return named

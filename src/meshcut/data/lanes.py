@@ -181,6 +181,16 @@ class RecordLane(Lane):
         for _ in range(place.taken):
             self.take(None)
             self.track.on_progress(True)
+        if place.read > place.taken:
+            self._peek()
+        if self.track.source.is_shuffled and place.read and (self._passes, self._read) != (place.passes, place.read):
+            if place.read > place.taken:
+                raise DataFault(
+                    f'"{self.track.name}" is shuffled, and has grown or shrunk where its place lies. So the rest of '
+                    "its pass would repeat some examples and skip others. Leave it as it was, and add any new files "
+                    f"as a second source. Or give --place {self.track.name}=start."
+                )
+            self._open(place.passes + 1)  # It had given all of its pass.
         self._tokens = place.tokens
 
     def _peek(self) -> Any:

@@ -16,8 +16,8 @@ from meshcut.errors import DataFault
 _FURTHEST = 2**63 - 1
 """A function may call a source with a random number of any size, and a commit must be able to hold where that leads."""
 _REMEDY = (
-    "Meshcut does not move a source that a function calls. Make a meshcut.data.Feed the job's `batch`, or say where "
-    "the calls go on: with source.starting(call=K, example=N), source(K) begins at example N."
+    "Meshcut does not move a source that a function calls, on any thread. Make a meshcut.data.Feed the job's `batch`, "
+    "or say where the calls go on: with source.starting(call=K, example=N), source(K) begins at example N."
 )
 IN_A_LATER_STAGE = (
     "The stage of the Schedule from batch {first} calls a source, and a stage of that Schedule is a function. So the "
@@ -47,14 +47,14 @@ class Making:
     undeclared: list[Called] = field(default_factory=list)
     """Those of the calls for which the user has not said where they begin."""
 
-    def note(self, order: int, batch_size: int, call: int, declared: Offset | None) -> Offset:
+    def note(self, order: int, batch_size: int, call: int, declared: Offset | None, seed: int = 0) -> Offset:
         """Notes a function's call of a source, and returns where the calls begin. It raises if that is in doubt."""
         of_size = [each for each in self.cursor.offsets if each.batch_size == batch_size]
         staged = (each for each in of_size if each.order == (order + self.stage) % 2**64)
         of_format_2 = (each for each in of_size if each.order == order and each.calls)  # It had no stage of a function.
         stored = next(staged, None) or next(of_format_2, None)
         offset = declared or stored or Offset(order, batch_size)
-        called = Called(order, batch_size, min(int(offset.examples(call)[-1]) + 1, _FURTHEST))
+        called = Called(order, batch_size, min(int(offset.examples(call)[-1]) + 1, _FURTHEST), seed)
         self.called.append(called)
         if not declared:
             if self.stage and not stored:

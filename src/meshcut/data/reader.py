@@ -85,6 +85,14 @@ class Reader:
         """Returns the stage that a batch is in."""
         return self._stages[max(bisect.bisect_right(self._firsts, step) - 1, 0)]
 
+    def seed_of(self, name: str) -> int:
+        """Returns the seed that a source's order follows."""
+        standing = self.cursor.sources.get(name)
+        if standing and standing.seed is not None:
+            return standing.seed
+        source = next(stage.sources[name] for stage in self._stages if name in stage.sources)
+        return self.cursor.seed if source.follows_runs_seed else 0
+
     def spans(self, name: str, first: int, stop: int) -> Iterator[tuple[Stage, range]]:
         """Yields the stages in which a source has a weight, each with those of these batches that lie in it."""
         for stage, end in zip(self._stages, [*self._firsts[1:], math.inf], strict=True):
@@ -206,13 +214,13 @@ class _Follower:
     def _opened(self, stage: Stage, source: Streamed, place: Place) -> Lane:
         if place.step <= stage.first and self._reader.follows_other_records(self._name, stage):
             place = unproven(place)
-        track = Track(source, self._name, self._number, self._reader.cursor.seed, self._reader.on_progress)
+        track = Track(source, self._name, self._number, self._reader.seed_of(self._name), self._reader.on_progress)
         return RecordLane(track, place) if stage.batch_size else BatchLane(track, place)
 
 
 def unproven(place: Place) -> Place:
     """Returns the place of a lane whose records have changed, so that only their number counts."""
-    return Place(place.step, place.passes, place.taken, place.tokens, digest=None)
+    return Place(place.step, place.passes, place.taken, place.tokens, place.read, digest=None)
 
 
 class Draw:
@@ -240,6 +248,11 @@ class Draw:
         (first,) = self._positions.values()
         return range(first, first + len(self._names))
 
+    @property
+    def seed_of_first(self) -> int:
+        """The seed of its stage's first source."""
+        return self._reader.seed_of(next(iter(self.stage.sources)))
+
     def load(self, rows: Sequence[int]) -> list[Any]:
         """Returns the records of some rows."""
         found: dict[int, Any] = {}
@@ -247,7 +260,7 @@ class Draw:
             source, own = self.stage.sources[name], [row for row in rows if self._names[row] == name]
             if isinstance(source, Indexed):
                 positions = [self._positions[name] + int(x) for x in np.searchsorted(self._slots[name], own)]
-                found |= zip(own, source.records(positions, self._reader.cursor.seed), strict=True)
+                found |= zip(own, source.records(positions, self._reader.seed_of(name)), strict=True)
             else:
                 found |= {row: self._from_lane(name, row) for row in own}
         return [found[row] for row in rows]
@@ -263,4 +276,7 @@ class Draw:
     def reached(self, fingerprint: Callable[[Source], int]) -> dict[str, Standing]:
         """Returns the places after the batch: those of indexed sources, and of the lanes that have been read."""
         sources = {name: self.stage.sources[name] for name in self._places}
-        return {name: Standing(fingerprint(x), x.form, dict(self._places[name])) for name, x in sources.items()}
+        return {
+            name: Standing(fingerprint(source), source.form, dict(self._places[name]), seed=self._reader.seed_of(name))
+            for name, source in sources.items()
+        }

@@ -19,7 +19,7 @@ from meshcut.data.cursor import Cursor, Reached, furthest
 from meshcut.data.feed import Feed
 from meshcut.data.placing import Making, making
 from meshcut.data.reader import Draw, Reader
-from meshcut.data.sources import Source
+from meshcut.data.sources import Source, has_own_call
 from meshcut.errors import DataFault
 
 
@@ -47,7 +47,7 @@ def unwrapped(batch: object) -> object:
 def feed_of(batch: object) -> Feed | None:
     """Returns the feed that is a job's `batch`, or None if that is a plain function."""
     inner = unwrapped(batch)
-    return inner if isinstance(inner, Feed) else None
+    return inner if isinstance(inner, Feed) and not has_own_call(inner) else None
 
 
 class Reading:

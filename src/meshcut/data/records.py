@@ -5,7 +5,7 @@ import dataclasses
 import os
 import statistics
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import jax
@@ -67,34 +67,50 @@ def bytes_in(record: Any) -> int:
 def hash_record(record: Any, seed: int = 0) -> int:
     """Returns a hash of a record's arrays, numbers and text. Commits hold such hashes, so this must not change.
 
-    Absolute paths are left out, since machines may differ in those.
+    Of an absolute path only the end counts, since machines may differ in the rest.
     """
     hasher = xxhash.xxh3_64(seed=seed)
     _add(hasher, record)
     return hasher.intdigest()
 
 
-def _add(hasher: xxhash.xxh3_64, value: Any) -> None:
-    if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
+def is_hashed_whole(record: Any) -> bool:
+    """Returns whether `hash_record` leaves out no part of a record."""
+    return _add(xxhash.xxh3_64(), record)
+
+
+def _add(hasher: xxhash.xxh3_64, value: Any) -> bool:
+    """Returns whether all of the value has been added."""
+    if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject and value.dtype.kind != "U":
         hasher.update(repr(value.shape).encode())
         hasher.update(value.tobytes())
     elif isinstance(value, int | float):
         hasher.update(f"{value!r},".encode())
     elif is_list_of_numbers(value):
         hasher.update(_encoded(value))
-    elif isinstance(value, str | bytes):
-        data = value if isinstance(value, bytes) else value.encode(errors="backslashreplace")
-        hasher.update(b"" if isinstance(value, str) and _is_path(value) else b"%d:%b" % (len(data), data))
+    elif isinstance(value, bytes):
+        hasher.update(b"%d:%b" % (len(value), value))
+    elif isinstance(value, str | os.PathLike):
+        text = os.fsdecode(value)
+        kept = "/".join(text.split("/")[-2:]) if _is_path(text) else text
+        return _add(hasher, kept.encode(errors="backslashreplace")) and kept == text
     elif isinstance(value, Mapping):
-        for key in sorted(value, key=str):
-            _add(hasher, value[key])
+        return _add_all(hasher, (value[key] for key in sorted(value, key=str)))
     elif isinstance(value, list | tuple | np.ndarray):
-        for each in value.flat if isinstance(value, np.ndarray) else value:
-            _add(hasher, each)
+        return _add_all(hasher, value.flat if isinstance(value, np.ndarray) else value)
     elif isinstance(value, jax.Array | Rows) or _is_tensor(value):
-        _add(hasher, _as_numpy(value))
+        return _add(hasher, _as_numpy(value))
     elif dataclasses.is_dataclass(value):
-        _add(hasher, [getattr(value, field.name, None) for field in dataclasses.fields(value)])
+        return _add_all(hasher, (getattr(value, field.name, None) for field in dataclasses.fields(value)))
+    elif hasattr(type(value), "__array_interface__"):  # An image has it.
+        return _add(hasher, np.asarray(value))
+    else:
+        return value is None
+    return True
+
+
+def _add_all(hasher: xxhash.xxh3_64, values: Iterable[Any]) -> bool:
+    return sum(not _add(hasher, value) for value in values) == 0
 
 
 def _encoded(numbers: list[Any]) -> bytes:

@@ -4,6 +4,7 @@ A source that has its name and its records goes on from its place, and a new one
 have changed is refused, until `--place` says where it goes on.
 """
 
+import contextlib
 import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
@@ -13,6 +14,7 @@ from meshcut.data.cursor import Cursor, Place, Standing
 from meshcut.data.feed import UNNAMED, Feed
 from meshcut.data.lanes import StreamChanged, TooFar, impatient
 from meshcut.data.reader import Reader, advanced, carried_over, unproven
+from meshcut.data.records import is_hashed_whole
 from meshcut.data.sources import Source, Streamed
 from meshcut.errors import BadInput, DataFault
 
@@ -47,6 +49,7 @@ class Resumption:
 
     def as_before(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
         """Returns the cursor for a job whose earlier batches are to be the run's. It raises if a source has changed."""
+        cursor = self.renamed(cursor)
         self.require_unchanged(cursor, self.next_sources, reads_lanes=False)
         sources = {name: x if name in answers else replace(x, answer="") for name, x in cursor.sources.items()}
         return self._checked(replace(cursor, sources=sources))
@@ -57,7 +60,7 @@ class Resumption:
         If a caller has given the last batches, a job that `skips` passes over its own, as a resume does.
         """
         since = cursor.last_read if skips else self._step
-        sources = {name: from_step(standing, since) for name, standing in self._renamed(cursor).items()}
+        sources = {name: from_step(standing, since) for name, standing in self.renamed(cursor).sources.items()}
         cursor = replace(cursor, since=since, sources=sources, called=(), replaced=(), offsets=())
         pending = self.pending(cursor, answers)
         self.require_unchanged(cursor, [name for name in self.next_sources if name not in answers], reads_lanes=True)
@@ -123,7 +126,7 @@ class Resumption:
             choices += f" Its place cannot be kept: {reason}"
         return f"{subject} {what}. Put it back as it was, or say where it goes on: --place {choices}"
 
-    def _renamed(self, cursor: Cursor) -> dict[str, Standing]:
+    def renamed(self, cursor: Cursor) -> Cursor:
         """Gives a source the place that its records had under another name, unless the job still uses that name."""
         sources, unnamed = cursor.sources, self._feed.unnamed
         settled = {name for name in self._names if name in sources and not self._has_changed(name, cursor)}
@@ -136,7 +139,16 @@ class Resumption:
                     moves[name] = old
         left = {name: standing for name, standing in sources.items() if name not in moves.values()}
         kept = {_set_aside(name, x) if name in moves else name: x for name, x in left.items()}
-        return kept | {name: sources[old] for name, old in moves.items()}
+        for name, old in moves.items():
+            if self._is_hashed_whole(name):
+                kept[name] = sources[old]
+            else:  # Other data may have the same hash.
+                kept |= {name: replace(sources[old], fingerprint=IN_DOUBT), _set_aside(old, sources[old]): sources[old]}
+        return replace(cursor, sources=kept)
+
+    def _is_hashed_whole(self, name: str) -> bool:
+        source = self._feed.sources_of(name)[0]
+        return is_hashed_whole(source.first() if isinstance(source, Streamed) else getattr(source, "like", None))
 
     def _answered(self, name: str, known: Standing | None, answer: str) -> Standing:
         source = self.next_sources[name]
@@ -147,18 +159,21 @@ class Resumption:
             raise DataFault(f'The commit does not show how far "{name}" has come. Give --place {name}=N.')
         else:
             places = {lane: _kept(name, x, known, source) for lane, x in known.places.items()} if known else {}
-        return Standing(None, form, places, answer)
+        return Standing(None, form, places, answer, known.seed if known else None)
 
     def _checked(self, cursor: Cursor) -> Cursor:
         """Returns the cursor, once it is clear that each source can go on through all the stages that are left."""
-        reader = Reader(self._feed.stages, cursor)
+        reader = Reader(self._feed.stages, cursor, impatient())
         for name in self.next_sources:
             for stage, steps in reader.spans(name, self._step, 2**63):
                 if not isinstance(stage.sources[name], Streamed):
                     reader.place_at(name, steps.start)
                 elif standing := cursor.sources.get(name):
-                    for place in standing.places.values():
+                    for lane, place in standing.places.items():
                         carried_over(name, place, standing.form, stage.sources[name])
+                        if place.digest is None and place.read and stage.sources[name].is_shuffled:
+                            with contextlib.suppress(TooFar):  # It raises if the place's window has another length.
+                                reader.open_lane(name, lane, steps.start)
         return cursor
 
 

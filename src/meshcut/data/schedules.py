@@ -14,7 +14,7 @@ from meshcut import rows
 from meshcut.data.feed import UNNAMED, Feed, require_name
 from meshcut.data.mixture import Stage
 from meshcut.data.placing import calling_block
-from meshcut.data.sources import Source, Streamed
+from meshcut.data.sources import Source, Streamed, has_own_call
 from meshcut.data.streams import Stream
 from meshcut.errors import BadInput
 
@@ -35,7 +35,7 @@ class Schedule:
         self.shape_changes = tuple(self._given)[1:]
         own: list[Source] = [each for each in self._given.values() if isinstance(each, Source)]
         self.stages: dict[int, Any] = {at: x.among(own) if x in own else x for at, x in self._given.items()}
-        is_of_sources = len(own) == len(self._given) and not any(source.start for source in own)
+        is_of_sources = len(own) == len(self._given) and not any(each.start or has_own_call(each) for each in own)
         self.feed = OfSources(self.stages, own) if is_of_sources else None
         for source in own if is_of_sources else ():
             source.is_in_a_schedule = True
@@ -64,7 +64,7 @@ def _flattened(sources: Mapping[int, Callable[[int], Any]]) -> Iterator[tuple[in
     firsts = sorted(map(int, sources))
     for first, stop in zip(firsts, [*firsts[1:], math.inf], strict=True):
         source = sources[first]
-        inner = source._given if isinstance(source, Schedule) else {0: source}
+        inner = source._given if isinstance(source, Schedule) and not has_own_call(source) else {0: source}
         yield from ((max(at, first), each) for at, each in inner.items() if at < stop)
 
 
@@ -125,6 +125,8 @@ def _require_apart(first: int, source: Source, earlier: list[tuple[int, Source]]
 
 def as_feed(batch: Any) -> Any:
     """Returns the feed that a job's `batch` stands for, or else that `batch` itself."""
+    if has_own_call(batch):
+        return batch
     if isinstance(batch, Schedule):
         return batch.feed or (batch if batch.shape_changes else as_feed(batch.stages[0]))
     if isinstance(batch, Source) and not batch.start:

@@ -26,6 +26,7 @@ class Source(abc.ABC):
     """What a Schedule and `--place` know it by. In a Feed, its key counts."""
     batch_size: int | None = None
     is_shuffled = False
+    follows_runs_seed = True
     same_everywhere = False
     """Whether no second machine needs to load its rows."""
     lanes = 1
@@ -41,6 +42,8 @@ class Source(abc.ABC):
     """Whether a Feed, or a Schedule of sources, has it. A function that calls those is known by their stages."""
     start: Offset | None = None
     """Where its calls begin, if `starting` has said so."""
+    seed_of_calls = 0
+    """What its calls have in place of a run's seed."""
 
     def __init__(self) -> None:
         for _, sources in list(_recordings.values()):
@@ -84,13 +87,17 @@ class Source(abc.ABC):
         """Returns the batch of some records."""
         return stacked(records)
 
-    def starting(self, call: int, example: int) -> Self:
-        """Returns the source for a function to call. `source(call)` begins at this example, and later calls go on."""
+    def starting(self, call: int, example: int, seed: int = 0) -> Self:
+        """Returns the source for a function to call. `source(call)` begins at this example, and later calls go on.
+
+        `seed` gives it the order that it has had in a run with that seed, as the job's `batch` or in a Feed.
+        """
         call, example = as_annotated("call", call, int), as_annotated("example", example, int)
         if min(call, example) < 0:
             raise BadInput(f"source.starting(call={call}, example={example}) has a negative number. Count from 0.")
         moved, size = copy.copy(self), self.rows_a_call
         moved.start = Offset(0, size, offset=example - call * size, offset_from=call)
+        moved.seed_of_calls = as_annotated("seed", seed, int)
         forget_source(self)
         Source.__init__(moved)
         return moved
@@ -107,7 +114,7 @@ class Source(abc.ABC):
         self.note_call()
         block = calling_block()
         if block and not block.feed:
-            return block.note(self.order_hash, self.rows_a_call, call, self.start)
+            return block.note(self.order_hash, self.rows_a_call, call, self.start, self.seed_of_calls)
         return self.start or Offset(0, self.rows_a_call)
 
     def note_call(self) -> None:
@@ -152,10 +159,11 @@ class Indexed(Source):
         positions = self.offset_of(int(step)).examples(int(step))
 
         def load(rows: Sequence[int]) -> Sequence[Any]:
-            return self.records([positions[row] for row in rows], 0)
+            return self.records([positions[row] for row in rows], self.seed_of_calls)
 
         seed, in_a_row = hash_record([0, int(step), 0]), positions if isinstance(positions, range) else None
-        return self.assemble(Records(len(positions), load, lambda: self.like, self.same_everywhere, seed, 0, in_a_row))
+        rest = self.same_everywhere, seed, self.seed_of_calls, in_a_row
+        return self.assemble(Records(len(positions), load, lambda: self.like, *rest))
 
 
 class Opened(NamedTuple):
@@ -222,6 +230,14 @@ class Dealt(Streamed):
                 yield record
 
         return Opened(records(), lambda: b"%d" % index)
+
+
+def has_own_call(batch: object) -> bool:
+    """Returns whether a subclass of the user's has replaced the `__call__` of a source, a Schedule or a Feed.
+
+    Such an object is a plain function, since Meshcut does not know what that does.
+    """
+    return callable(batch) and not str(getattr(type(batch).__call__, "__module__", "")).startswith("meshcut.")
 
 
 @contextlib.contextmanager

@@ -136,9 +136,9 @@ class Stream(Streamed):
 
         def reader(offset: Offset | None) -> Reader:
             if offset is None:
-                return Reader(stages, Cursor())
+                return Reader(stages, Cursor(self.seed_of_calls))
             place = Place(offset.offset_from, taken=offset.examples(offset.offset_from)[0], digest=None)
-            return Reader(stages, Cursor(sources={name: Standing(None, whole.form, {0: place})}))
+            return Reader(stages, Cursor(self.seed_of_calls, sources={name: Standing(None, whole.form, {0: place})}))
 
         return functools.cache(reader)
 

@@ -62,6 +62,7 @@ class TokenFiles(Indexed):
     ) -> None:
         self.batch_size = None if batch_size is None else positive("batch_size", batch_size)
         self.name, self._seed, self.is_shuffled = name, seed, seed is not None
+        self.follows_runs_seed = batch_size is None
         self._separator = None if separator is None else as_annotated("separator", separator, int)
         self._marks_documents = separator is not None
         self._files = found = find_token_files(files, dtype)
@@ -182,7 +183,7 @@ class TokenFiles(Indexed):
         return {name: _Tokens((len(records), self._length), name, read) for name in self.like}
 
     def _read_leaves(self, positions: Sequence[int], seed: int) -> dict[str, np.ndarray]:
-        return self._leaves_of(self._sequences(positions, 0 if self.batch_size else seed))
+        return self._leaves_of(self._sequences(positions, seed))
 
     def _leaves_of(self, tokens: np.ndarray) -> dict[str, np.ndarray]:
         if self._marks_documents:

@@ -73,6 +73,10 @@ class GoingOn:
             return self._reading(lambda: self._resumption.as_before(cursor, self._answers))
         return self._with_later_stages(replace(cursor, called=furthest([*cursor.called, *self._held])))
 
+    def renamed(self, cursor: Cursor) -> Cursor:
+        """Returns an earlier cursor of the commit's, with the names that `as_before` gives to its sources."""
+        return self._reading(lambda: self._resumption.renamed(cursor)) if self._feed and cursor.sources else cursor
+
     def after_a_change(self, cursor: Cursor, old: Old | None, is_as_before: Callable[[], bool]) -> Cursor:
         """Returns the cursor for a job that may have other batches than the run has had."""
         if feed := self._feed:
@@ -85,6 +89,7 @@ class GoingOn:
             coming = self._coming_calls(cursor)
             if (old or may_have_others) and is_as_before():  # The commit does not list the sources, and they are these.
                 cursor = replace(cursor, called=furthest([*cursor.called, *self._held, *_as_held(coming)]))
+            self._reading(lambda: calls.require_same_orders(cursor, self._sources))
             cursor = calls.after_a_change(cursor, self._step, self._held, coming, may_have_others)
         return self.as_before(cursor)
 
@@ -104,7 +109,7 @@ class GoingOn:
         """A commit that has no fingerprints shows a source to be the run's only by its batches, or by its corpus."""
         if old and is_as_before():
             return cursor
-        called = (converting.Trace(each.order, each.reached) for each in cursor.called if each.reached)
+        called = (converting.Trace(each.order, each.reached, seed=each.seed) for each in cursor.called if each.reached)
         traces = list(converting.traces_in(old.places) if old else called)
         may_have_others = old is not None and old.may_have_sources and not traces
         doubts = self._reading(lambda: converting.in_doubt(feed, traces, self._step, may_have_others))

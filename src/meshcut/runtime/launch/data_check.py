@@ -133,7 +133,9 @@ class DataCheck:
             return change
         if self._change:
             return self._change
-        self.cursors = replace(stored, now=self._going_on.as_before(stored.now))
+        self.cursors = replace(
+            stored, now=self._going_on.as_before(stored.now), first=self._going_on.renamed(stored.first)
+        )
         self.data_hash = self._recorded_hash or self.data_hash
         if not record.cursors and stored.first.since:  # An earlier release has moved it, by rules that are gone.
             self.audit = replace(self.audit, is_waived=True)
@@ -183,7 +185,10 @@ class DataCheck:
             return record is not None and hashing.has_old_corpus(self._job, self._sources, record)
 
         old = None if places is None else Old(places, not record or record.corpus is not None, has_same_corpus)
-        self._begin_new_chain(self._going_on.after_a_change(self._stored.now, old, self._is_as_before))
+        cursor = self._stored.now
+        if self._beginning.borrowed:  # A new fork carries out its own answers, whatever its parent was told.
+            cursor = replace(cursor, sources={name: replace(each, answer="") for name, each in cursor.sources.items()})
+        self._begin_new_chain(self._going_on.after_a_change(cursor, old, self._is_as_before))
         self.notes = self._going_on.describe(self.cursors.now) if self._step or self._answers else []
 
     def _begin_new_chain(self, cursor: Cursor) -> None:

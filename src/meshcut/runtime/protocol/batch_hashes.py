@@ -89,7 +89,8 @@ class BatchHistory:
         self._identity = self._identity or committed.identity
         cursors = committed.cursors or self._commands
         if cursors.step == self._commands.step:
-            cursors = msgspec.structs.replace(cursors, now=self._commands.now)
+            is_same_chain = cursors.first.since == self._commands.first.since  # The command may have renamed sources.
+            cursors = self._commands if is_same_chain else msgspec.structs.replace(cursors, now=self._commands.now)
         self._chains[committed.chain.last] = committed.chain, cursors
         self._disable(committed.disabled_features)
 
