@@ -66,9 +66,9 @@ AS_PUBLISHED = {
     "eager": lambda kind: Model.from_pretrained(os.path.abspath("base"), attn_implementation="eager"),
     "on the mesh": lambda kind: Model.from_pretrained("base", device_map="auto", use_cache=False),
     "hub": lambda kind: Model.from_pretrained("lab/tiny"),
-    "revision": lambda kind: Model.from_pretrained("lab/tiny", revision="early"),
 }
 LOADS = AS_PUBLISHED | {
+    "revision": lambda kind: Model.from_pretrained("lab/tiny", revision="early"),
     "random": tiny,
     "pickle": from_a_pickle,
     "subfolder": lambda kind: Model.from_pretrained("base", subfolder="tuned"),
@@ -253,7 +253,7 @@ class Case(NamedTuple):
         assert relative_error(got, jax.jit(job.evaluate)(state, job.eval_batch(1))["logits"]) < 1e-4
         assert (opened.generation_config.eos_token_id == 7) == ("end of text" in self.changes)
         is_as_published = self.load in AS_PUBLISHED and not any(each in SAVED for each in self.changes)
-        if self.adapter and is_as_published and (self.adapter, self.load) != ("inside", "revision"):
+        if self.adapter and is_as_published:
             assert not (out / "base").exists()
 
 

@@ -224,8 +224,7 @@ def test_the_tokenizer_is_the_one_that_the_job_has_changed():
     tokenizer = hf.AutoTokenizer.from_pretrained("base")
 
     def model():
-        (made := Model.from_pretrained("base")).config.pad_token_id = tokenizer.pad_token_id
-        return made
+        return Model.from_pretrained("base")
 
     assert job_of(model).model_folder().files["tokenizer.json"] == Path("base/tokenizer.json").read_bytes()
     tokenizer.add_special_tokens({"pad_token": "<pad>"})

@@ -20,6 +20,7 @@ from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.eager import EagerPyTorch
 from meshcut.frontend.torch.exports.describe import describe_folder
+from meshcut.frontend.torch.preprocessing import Preprocessing
 from meshcut.frontend.torch.program import Program
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
@@ -92,7 +93,7 @@ def job(
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
-    it = _Translation(Code(make, step, schedule, evaluate), tokenizer)
+    it = _Translation(Code(make, step, schedule, evaluate), Preprocessing(tokenizer, {"code": (make, step, batch)}))
     if evaluate and eval_batches:
         it.evaluations["evaluate"] = evaluate, eval_batches
     sets = {name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()}
@@ -138,7 +139,7 @@ class _OfProgram(Evaluation):
 class _Translation:
     """Records the user's code when it is first needed."""
 
-    def __init__(self, code: Code, tokenizer: Any) -> None:
+    def __init__(self, code: Code, tokenizer: Preprocessing) -> None:
         self.code, self._tokenizer, self._seeds = code, tokenizer, SeedsOfJob()
         self.shapes: list[Batches] = []
         """The batch function, once for each of its shapes."""

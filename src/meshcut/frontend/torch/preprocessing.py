@@ -5,6 +5,7 @@ import os
 import re
 import sys
 import tempfile
+import traceback
 from collections.abc import Iterable, Mapping, Sequence
 from fnmatch import fnmatch
 from pathlib import Path
@@ -13,6 +14,7 @@ from typing import Any, NamedTuple
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.session import LEAST_DATASET
 from meshcut.model_folder import ModelFolder
+from meshcut.own_code import is_users_file
 from meshcut.project.entering import original_of
 
 PREPROCESSING_FILES = (
@@ -43,12 +45,25 @@ class Published(NamedTuple):
         found = _IN_THE_HUBS_CACHE.match(f"{folder}/")
         return Published(found[1], found[2].replace("--", "/"), found[3], found[4]) if found else None
 
+    @property
+    def differs_from_main(self) -> bool:
+        """Whether the cache knows the main branch to be at another commit."""
+        main = Path(self.cache, f"models--{self.repository.replace('/', '--')}", "refs", "main")
+        return main.is_file() and main.read_text().strip() != self.commit
+
 
 class Preprocessing:
-    """Finds the files of a job's tokenizer. `given` is its `tokenizer=`, and `roots` lead to any that its code uses."""
+    """Finds the files of a job's tokenizer. `given` is its `tokenizer=`, and `roots` lead to any that its code uses.
+
+    It is made while the job is, and notes the tokenizers in the variables of the user's code that is making the job.
+    """
 
     def __init__(self, given: Any, roots: Mapping[str, Any]) -> None:
-        self._given, self._roots = given, roots
+        self._given, self._roots = given, dict(roots)
+        kind = _tokenizer_class()
+        if given is None and kind:
+            frames = (frame for frame, _ in traceback.walk_stack(None) if is_users_file(frame.f_code.co_filename))
+            self._roots["variables"] = [x for frame in frames for x in frame.f_locals.values() if kind in type(x).__mro__]
 
     def files(self, model: Any, weights: Sequence[str]) -> ModelFolder:
         """Returns a model's files, or a note on why it has none. `weights` are the files that it was loaded from."""
@@ -75,6 +90,17 @@ class Preprocessing:
             return []
         found = Snapshot(self._roots, most_items=LEAST_DATASET).instances(module.PreTrainedTokenizerBase)
         return [each for each in found if each.name_or_path == name or Path(original_of(each.name_or_path)) == top]
+        kind = _tokenizer_class()
+        found = Snapshot(self._roots, most_items=LEAST_DATASET).instances(kind) if kind else []
+        return [each for each in found if each.name_or_path == name or _is_at(each.name_or_path, top)]
+
+
+def _is_at(name: str, folder: Path | None) -> bool:
+    return folder is not None and os.path.isdir(name) and folder.samefile(name)
+
+
+def _tokenizer_class() -> type | None:
+    return getattr(sys.modules.get("transformers.tokenization_utils_base"), "PreTrainedTokenizerBase", None)
 
 
 def _saved(tokenizer: Any) -> dict[str, bytes]:

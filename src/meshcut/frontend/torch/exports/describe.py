@@ -24,7 +24,7 @@ _DOING = "finding out how the model is saved"
 _REMEDY = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."
 
 
-def describe_folder(wall: Wall, program: Program, tokenizer: Any) -> ModelFolder:
+def describe_folder(wall: Wall, program: Program, preprocessing: Preprocessing) -> ModelFolder:
     """Returns the folder of a job's model, or why it has none. Such a model can still be trained."""
     run = wall.recorded_run
     with wall.as_recorded():
@@ -33,8 +33,7 @@ def describe_folder(wall: Wall, program: Program, tokenizer: Any) -> ModelFolder
     try:
         with wall.as_recorded(), without_garbage_collection(), user_code(_DOING, remedy=""):
             trained = Trained(run, program, ORIGINS.get({}), unproved)
-            sources = vars(run.recorder.session.code) | {"batch": run.start.batches.function}
-            folder = _laid_out(trained.model, trained, Preprocessing(tokenizer, sources))
+            folder = _laid_out(trained.model, trained, preprocessing)
     except BadInput as error:
         return ModelFolder({}, {}, f"{error}\n{_REMEDY}")
     if lacking := sorted(set(trained.needed.values()) - folder.leaves):

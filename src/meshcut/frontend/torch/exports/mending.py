@@ -59,9 +59,10 @@ class Part:
         """Returns the first draft that is proved, or else the usual one with the way in which that differs."""
         if not self._has_loader:  # The user's own code reads it.
             return self.unproved_folder()
-        if self._is_adapted and self._source:
+        # Transformers opens an adapter on the main branch, whatever revision the adapter names.
+        if self._is_adapted and self._source and not (self._published and self._published.differs_from_main):
             with contextlib.suppress(Differs):
-                return self._mended(_Draft(is_whole=False))
+                return _keeping_buffers(self._mended(_Draft(is_whole=False)))
         try:
             return self._noting_wide_arrays(self._mended(_Draft(is_whole=True)))
         except Differs as error:
@@ -89,12 +90,16 @@ class Part:
             return self._mended(draft)
         try:
             equal = compare_tensors(self._trained, pairing, opened)
+            if not draft.is_whole:
+                compare_configs(*map(adapters.base_of, (self._model, opened.model)))
         except Rounds:
             if draft.is_wide:
                 raise
             return self._mended(draft._replace(is_wide=True))
-        if not draft.is_whole:
-            compare_configs(*map(adapters.base_of, (self._model, opened.model)))
+        except Differs:
+            raise
+        except Exception as error:  # The folder is then still to be had with --unproved.
+            raise Differs.of_error("its weights cannot be compared", error) from error
         try:
             compare_operations(self._trained, pairing, equal)
         except Differs as error:
@@ -135,17 +140,26 @@ class Part:
     def _noting_wide_arrays(self, folder: ModelFolder) -> ModelFolder:
         """Notes the leaves that the library would not round if it loaded the model in 16 bits, as a router's bias."""
         kept: dict[str, list[str]] = {}
-        with taken_off(self._wrappers), self._base() as base, contextlib.suppress(Differs):
-            if adapters.is_from(base, "transformers") or adapters.is_from(base, "diffusers"):
-                fewest_arrays = self._of_model(base, _Draft(is_whole=True, is_as_published=False))
-                for dtype in _NARROW:
+        with taken_off(self._wrappers), self._base() as base:
+            if not (adapters.is_from(base, "transformers") or adapters.is_from(base, "diffusers")):
+                return folder
+            fewest_arrays = self._of_model(base, _Draft(is_whole=True, is_as_published=False))
+            for dtype in _NARROW:
+                with contextlib.suppress(Differs):  # The model cannot be opened in this dtype at all.
                     opened = open_draft(fewest_arrays, partial(load_model, base, dtype=dtype))
                     pairs = paired_tensors(Pairing(base, opened.model))
                     wide = (ours for _, _, ours, x in pairs if x.is_floating_point() and x.itemsize > dtype.itemsize)
-                    if not (leaves := {self._trained.names.get(id(each)) for each in wide} & folder.leaves):
+                    leaves = {self._trained.names.get(id(each), "") for each in wide} & folder.leaves
+                    if not leaves:
                         break
-                    kept[_name(dtype)] = sorted(filter(None, leaves))
+                    kept[_name(dtype)] = sorted(leaves)
         return replace(folder, never_rounded=kept)
+
+
+def _keeping_buffers(adapter: ModelFolder) -> ModelFolder:
+    """An adapter may hold a copy of a router. Its buffers are small, so they stay wide without a loader being asked."""
+    buffers = sorted(leaf for leaf in adapter.leaves if leaf.startswith("buffers/"))
+    return replace(adapter, never_rounded={_name(dtype): buffers for dtype in _NARROW if buffers})
 
 
 def _source_of(base: Any, files: list[str]) -> tuple[str, Published | None]:

@@ -50,8 +50,8 @@ def open_draft(folder: ModelFolder, load: Loader) -> Opened:
             with _silence(), jax.core.eval_context(), replay, loading_lazily(replay, (), files) as stored:
                 model = load(top)
         except Exception as error:
-            reason = " ".join(str(error).replace(str(top), "the folder").split())[:300]
-            raise Differs(f"its loader would fail with {type(error).__name__} ({reason})") from error
+            failure = Differs.of_error("its loader would fail", error)
+            raise Differs(str(failure).replace(str(top), "the folder")) from error
     if not isinstance(model, torch.nn.Module):
         raise Differs(f"its loader would return a {type(model).__name__}")
     arrays = {call: files[each.path].arrays[each.name] for call, each in stored.items() if each.path in files}

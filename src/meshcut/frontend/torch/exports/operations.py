@@ -72,7 +72,7 @@ def compare_operations(trained: Trained, pairing: Pairing, equal: Sequence[tuple
             raise
         except Exception as error:  # The trained model cannot be called in this way.
             failure = error
-    raise Differs(f"its operations cannot be compared ({_brief(failure)})") from failure
+    raise Differs.of_error("its operations cannot be compared", failure) from failure
 
 
 def _uses_in(step: Callable[[], object], part: Module) -> list[_Use]:
@@ -151,7 +151,7 @@ def _compare_use(replay: Replay, ours: dict[str, Value], module: Module, use: _U
     try:
         theirs = _results(replay, module, use, way)
     except Exception as error:
-        raise Differs(f"it would fail on the step's arguments ({_brief(error)})") from error
+        raise Differs.of_error("it would fail on the step's arguments", error) from error
     # A job may return more than the library does, such as a term of its loss, or return the same in another container.
     shared = {path for path in ours.keys() & theirs.keys() if path != _LOSS} or ours.keys() & theirs.keys()
     wanted, got = ([each[path] for path in sorted(shared) or each] for each in (ours, theirs))
@@ -178,7 +178,3 @@ def _users_files(calls: Sequence[Call]) -> Iterator[str]:
 def _line_of(call: Call | None) -> str:
     frames = model_frames(call.origin.traceback) if call and call.origin.traceback else ()
     return f" from {frames[-1].file}:{frames[-1].line} on" if frames else ""
-
-
-def _brief(error: Exception) -> str:
-    return f"{type(error).__name__}: {' '.join(str(error).split())[:300]}"

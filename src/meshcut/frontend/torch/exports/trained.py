@@ -14,6 +14,11 @@ from meshcut.frontend.torch.session import leaf_name
 class Differs(Exception):
     """A folder would open as another model. The text says how, as in "lm_head.weight would be drawn at random"."""
 
+    @staticmethod
+    def of_error(what: str, error: Exception) -> "Differs":
+        """Returns the difference that an exception shows, with the start of its text on one line."""
+        return Differs(f"{what} ({type(error).__name__}: {' '.join(str(error).split())[:300]})")
+
 
 class Trained:
     """A job's model, whose variables must be shown as the steps have left them."""
