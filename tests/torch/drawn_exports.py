@@ -126,6 +126,7 @@ SAVED = {
     "pruned": prune,
     "resized": lambda model: model.resize_token_embeddings(44, mean_resizing=False),
     "untied": untie,
+    "shared": lambda model: setattr(model.model.layers[0], "input_layernorm", model.model.norm),
     "end of text": lambda model: setattr(model.generation_config, "eos_token_id", 7),
 }
 """A folder can hold these changes, but the published base lacks them."""
@@ -199,6 +200,7 @@ ADAPTERS = {
     "prompt": lambda model: peft.get_peft_model(
         model, peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=2)
     ),
+    "all linear": lambda model: lora(model, target_modules="all-linear"),
     "inside": lambda model: model.add_adapter(lora_config()) or model,
 }
 

@@ -2,8 +2,7 @@
 
 import contextlib
 import json
-from collections.abc import Callable, Iterator
-from functools import cache
+from collections.abc import Callable, Container, Iterator
 from pathlib import PurePosixPath
 from typing import Any
 from unittest import mock
@@ -75,11 +74,7 @@ def saving_adapters(model: Any) -> Iterator[None]:
             lists = {name: sorted(value) for name, value in vars(config).items() if isinstance(value, set)}
             stack.enter_context(mock.patch.dict(vars(config), lists))
         if is_from(model, "transformers"):
-            # It looks up weights that have no data, to see which are tied. An adapter's are renamed by then.
-            finding = cache(lambda name: object())
-            stack.enter_context(
-                mock.patch.dict(vars(model), get_parameter_or_buffer=finding, _hf_peft_config_loaded=True)
-            )
+            stack.enter_context(mock.patch.dict(vars(model), _hf_peft_config_loaded=True))
         yield
 
 
@@ -102,13 +97,25 @@ def naming_base(folder: ModelFolder, name: str, revision: str | None) -> ModelFo
 def with_base(folder: ModelFolder, base: ModelFolder) -> ModelFolder:
     """Returns a folder of adapters with their base in `base/`.
 
-    PEFT would run an initialiser such as PiSSA again as it loads, but this base has been through that already.
+    As it loads, PEFT would repeat what it did to the base, such as PiSSA or the copying of layers.
     """
 
-    def plainly_initialised(config: dict[str, Any]) -> dict[str, Any]:
-        return {"init_lora_weights": True} if isinstance(config.get("init_lora_weights"), str) else {}
+    def done_already(config: dict[str, Any]) -> dict[str, Any]:
+        changes: dict[str, Any] = {"layer_replication": None} if config.get("layer_replication") else {}
+        return changes | ({"init_lora_weights": True} if isinstance(config.get("init_lora_weights"), str) else {})
 
-    return _with_configs(naming_base(folder, "./base", None), plainly_initialised) | base.below("base")
+    return _with_configs(naming_base(folder, "./base", None), done_already) | base.below("base")
+
+
+def without_wrappers(folder: ModelFolder, names: Container[str]) -> ModelFolder:
+    """Returns a folder of adapters whose configs leave some wrappers' `names` out of the paths of their targets."""
+
+    def renamed(config: dict[str, Any]) -> dict[str, Any]:
+        if not isinstance(targets := config.get("target_modules"), list):
+            return {}
+        return {"target_modules": [".".join(x for x in path.split(".") if x not in names) for path in targets]}
+
+    return _with_configs(folder, renamed)
 
 
 def _with_configs(folder: ModelFolder, changes: Callable[[dict[str, Any]], dict[str, Any]]) -> ModelFolder:

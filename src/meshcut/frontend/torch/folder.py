@@ -6,9 +6,11 @@ traced back to the box of a leaf that it is a view of.
 """
 
 import contextlib
+import enum
 import inspect
 import tempfile
 from collections.abc import Container, Iterator, Mapping
+from functools import cache
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -27,6 +29,17 @@ from meshcut.frontend.torch.session import storage_id
 from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 from meshcut.frontend.torch.views import Geometry
 from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
+
+
+class Layout(enum.Enum):
+    """How a folder's arrays relate to the model's tensors. Transformers loads all three."""
+
+    PUBLISHED = enum.auto()
+    """As the model's makers publish them, such as one for each expert."""
+    HELD = enum.auto()
+    """As the modules hold them."""
+    REPEATED = enum.auto()
+    """The same, with a copy of a shared tensor under each of its names."""
 
 
 class NotAView(Exception):
@@ -57,9 +70,17 @@ class _Leaves:
     def __init__(self, names: Mapping[int, str]) -> None:
         self._names = names
         self._twins: dict[str, torch.Tensor] = {}
+        self._copies: list[tuple[str, torch.Tensor]] = []
 
     def state_dict(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
         return {key: self.twin(x) for key, x in module.state_dict(keep_vars=True).items() if id(x) in self._names}
+
+    def unshared_state_dict(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
+        """Returns a `state_dict` in which each key has a twin of its own."""
+        names = {key: self._names.get(id(x), "") for key, x in module.state_dict(keep_vars=True).items()}
+        copies = {key: torch.empty_like(twin) for key, twin in self.state_dict(module).items()}
+        self._copies += [(names[key], copy) for key, copy in copies.items()]
+        return copies
 
     def twin(self, x: Any) -> Any:
         """Returns a leaf's twin, the elements of a constant, or anything else as it is."""
@@ -72,7 +93,7 @@ class _Leaves:
         return x
 
     def locate(self, views: Mapping[str, torch.Tensor]) -> dict[str, FolderArray]:
-        by_twin = {storage_id(twin): name for name, twin in self._twins.items()}
+        by_twin = {storage_id(twin): name for name, twin in (*self._twins.items(), *self._copies)}
         found = {}
         for key, view in views.items():
             if (name := by_twin.get(storage_id(view))) is None or view.dtype != self._twins[name].dtype:
@@ -109,7 +130,7 @@ def state_dict_file(
     return {"model.safetensors": WeightsFile(leaves.locate(tensors))} if tensors else {}
 
 
-def saved_folder(model: Any, names: Mapping[int, str], needed: Container[int], is_as_published: bool) -> ModelFolder:
+def saved_folder(model: Any, names: Mapping[int, str], needed: Container[int], layout: Layout) -> ModelFolder:
     """Runs `save_pretrained`, and returns the files that it writes, with the weights only described.
 
     `names` has the leaf of each tensor, by `id`. The `needed` tensors are saved even if their class would skip them.
@@ -117,9 +138,10 @@ def saved_folder(model: Any, names: Mapping[int, str], needed: Container[int], i
     import safetensors.torch
 
     leaves, weights = _Leaves(names), dict[str, WeightsFile]()
-    state_dict, is_adapted = leaves.state_dict(model), bool(adapters_of(model))
+    is_adapted = bool(adapters_of(model))
+    state_dict = leaves.unshared_state_dict(model) if layout is Layout.REPEATED else leaves.state_dict(model)
     accepted = inspect.signature(model.save_pretrained).parameters
-    options = {"save_original_format": is_as_published, "max_shard_size": 1 << 60}
+    options = {"save_original_format": layout is Layout.PUBLISHED, "max_shard_size": 1 << 60}
     is_sharded = "max_shard_size" in accepted and not is_adapted
 
     def describe(tensors: Mapping[str, torch.Tensor], filename: Any, metadata: Any = None) -> None:
@@ -129,7 +151,7 @@ def saved_folder(model: Any, names: Mapping[int, str], needed: Container[int], i
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory())
         stack.enter_context(replaced({safetensors.torch.save_file: describe}))
-        stack.enter_context(_saving_all(model, needed))
+        stack.enter_context(_saving_all(model, needed, is_adapted or layout is Layout.REPEATED))
         stack.enter_context(saving_adapters(model) if is_adapted else contextlib.nullcontext())
         stack.enter_context(mock.patch.dict(vars(model), state_dict=lambda *_, **__: dict(state_dict)))
         with _WithoutCopies(leaves), quiet_progress():
@@ -142,7 +164,7 @@ def saved_folder(model: Any, names: Mapping[int, str], needed: Container[int], i
 
 
 @contextlib.contextmanager
-def _saving_all(model: Any, needed: Container[int]) -> Iterator[None]:
+def _saving_all(model: Any, needed: Container[int], has_no_ties: bool) -> Iterator[None]:
     """Returns a context in which a model of Transformers saves all `needed` tensors, and keeps its config."""
     with contextlib.ExitStack() as stack:
         if is_from(model, "transformers"):
@@ -150,4 +172,6 @@ def _saving_all(model: Any, needed: Container[int]) -> Iterator[None]:
             wanted = {key for key, tensor in model.state_dict(keep_vars=True).items() if id(tensor) in needed}
             ignored = set(model._keys_to_ignore_on_save or ()) - wanted  # Marian lists a table that it may train.
             stack.enter_context(mock.patch.dict(vars(model), _keys_to_ignore_on_save=ignored))
+            if has_no_ties:  # It looks up weights that have no data by their names, to see which are tied.
+                stack.enter_context(mock.patch.dict(vars(model), get_parameter_or_buffer=cache(lambda name: object())))
         yield

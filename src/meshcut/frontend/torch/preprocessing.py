@@ -63,7 +63,9 @@ class Preprocessing:
         kind = _tokenizer_class()
         if given is None and kind:
             frames = (frame for frame, _ in traceback.walk_stack(None) if is_users_file(frame.f_code.co_filename))
-            self._roots["variables"] = [x for frame in frames for x in frame.f_locals.values() if kind in type(x).__mro__]
+            self._roots["variables"] = [
+                x for frame in frames for x in frame.f_locals.values() if kind in type(x).__mro__
+            ]
 
     def files(self, model: Any, weights: Sequence[str]) -> ModelFolder:
         """Returns a model's files, or a note on why it has none. `weights` are the files that it was loaded from."""

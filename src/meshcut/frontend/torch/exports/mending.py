@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from meshcut.frontend.torch import adapters
 from meshcut.frontend.torch.exports.opening import Loader, load_adapted, load_model, open_draft
 from meshcut.frontend.torch.exports.operations import compare_operations
-from meshcut.frontend.torch.exports.pairs import Pairing, compiled_modules, taken_off
+from meshcut.frontend.torch.exports.pairs import WRAPPED, Pairing, pytorchs_wrappers, taken_off
 from meshcut.frontend.torch.exports.proof import Rounds, compare_configs, compare_tensors, paired_tensors
 from meshcut.frontend.torch.exports.trained import Differs, Trained
-from meshcut.frontend.torch.folder import NotAView, saved_folder
+from meshcut.frontend.torch.folder import Layout, saved_folder
 from meshcut.frontend.torch.preprocessing import Published
 from meshcut.model_folder import ModelFolder
 from meshcut.project.entering import as_data
@@ -30,8 +30,7 @@ class _Draft(NamedTuple):
 
     is_whole: bool
     """Whether it has all the weights. Otherwise it is an adapter that names its base."""
-    is_as_published: bool = True
-    """Whether the arrays are laid out as the model's makers publish them, and not as its modules hold them."""
+    layout: Layout = Layout.PUBLISHED
     is_wide: bool = False
     """Whether it is opened in the widest of the model's dtypes, as when norms are trained in float32."""
 
@@ -45,7 +44,7 @@ class Part:
 
     def __init__(self, model: Any, trained: Trained, lay_out: Callable[[torch.nn.Module], ModelFolder]) -> None:
         self._model, self._trained, self._lay_out = model, trained, lay_out
-        self._wrappers = compiled_modules(model)
+        self._wrappers = pytorchs_wrappers(model)
         self._is_adapted = hasattr(model, "peft_config")
         with self._base() as base:
             self._has_loader = hasattr(type(model), "from_pretrained")
@@ -63,26 +62,38 @@ class Part:
         if self._is_adapted and self._source and not (self._published and self._published.differs_from_main):
             with contextlib.suppress(Differs):
                 return _keeping_buffers(self._mended(_Draft(is_whole=False)))
-        try:
-            return self._noting_wide_arrays(self._mended(_Draft(is_whole=True)))
-        except Differs as error:
-            difference = str(error)
-            if not isinstance(error, _OtherOperations) and self._has_two_layouts():
-                with contextlib.suppress(Differs):
-                    return self._noting_wide_arrays(self._mended(_Draft(is_whole=True, is_as_published=False)))
-        return replace(self._noting_wide_arrays(self.unproved_folder()), difference=difference)
+        failed: list[ModelFolder] = []
+        for draft, folder in self._layouts():
+            try:
+                return self._noting_wide_arrays(self._mended(draft, folder))
+            except Differs as error:
+                failed.append(replace(folder, difference=str(error)))
+                if isinstance(error, _OtherOperations):
+                    return self._noting_wide_arrays(failed[-1])
+        return self._noting_wide_arrays(failed[0])
 
     def unproved_folder(self) -> ModelFolder:
         """Returns what `save_pretrained` would write, with an adapter's base."""
-        return self._saved(_Draft(is_whole=True))
+        return next(self._layouts())[1]
 
-    def _has_two_layouts(self) -> bool:
-        one, other = (self._saved(_Draft(True, is_as_published)) for is_as_published in (True, False))
-        return one.weights != other.weights
+    def _layouts(self) -> Iterator[tuple[_Draft, ModelFolder]]:
+        """Yields each distinct way in which the whole model can be saved. If there is none, it raises why."""
+        seen, errors = [], []
+        for draft in (_Draft(True, layout) for layout in Layout):
+            try:
+                folder = self._saved(draft)
+            except Exception as error:
+                errors.append(error)
+                continue
+            if folder.weights not in seen:
+                seen.append(folder.weights)
+                yield draft, folder
+        if not seen:
+            raise errors[0]
 
-    def _mended(self, draft: _Draft) -> ModelFolder:
+    def _mended(self, draft: _Draft, folder: ModelFolder | None = None) -> ModelFolder:
         """Returns a draft's folder once it is proved. Wrappers are taken off, and a dtype that rounds is widened."""
-        folder = self._saved(draft)
+        folder = folder or self._saved(draft)
         opened = open_draft(folder, self._loader(draft))
         pairing = Pairing(self._model, opened.model)
         if new := [each for each in pairing.wrappers if each not in self._wrappers]:
@@ -118,6 +129,7 @@ class Part:
             if not self._is_adapted:
                 return self._of_model(self._model, draft)
             folder = adapters.with_active_on_top(self._model, self._of_model(self._model, draft))
+            folder = adapters.without_wrappers(folder, WRAPPED)
             if not draft.is_whole:
                 return adapters.naming_base(folder, self._source, self._published and self._published.commit)
             with adapters.bare_base(self._model) as base:
@@ -125,11 +137,7 @@ class Part:
             return adapters.with_base(folder, whole)
 
     def _of_model(self, model: Any, draft: _Draft) -> ModelFolder:
-        save = partial(saved_folder, model, self._trained.saved_names, self._trained.needed)
-        try:
-            folder = save(draft.is_as_published)
-        except NotAView:  # Transformers also loads the layout that its modules have in memory.
-            folder = save(False)
+        folder = saved_folder(model, self._trained.saved_names, self._trained.needed, draft.layout)
         return folder.opening_in(_name(self._widest)) if draft.is_wide else folder
 
     @contextlib.contextmanager
@@ -143,7 +151,10 @@ class Part:
         with taken_off(self._wrappers), self._base() as base:
             if not (adapters.is_from(base, "transformers") or adapters.is_from(base, "diffusers")):
                 return folder
-            fewest_arrays = self._of_model(base, _Draft(is_whole=True, is_as_published=False))
+            try:
+                fewest_arrays = self._of_model(base, _Draft(True, Layout.HELD))
+            except RuntimeError:  # It has shared tensors that its class does not know of.
+                fewest_arrays = self._of_model(base, _Draft(True, Layout.REPEATED))
             for dtype in _NARROW:
                 with contextlib.suppress(Differs):  # The model cannot be opened in this dtype at all.
                     opened = open_draft(fewest_arrays, partial(load_model, base, dtype=dtype))

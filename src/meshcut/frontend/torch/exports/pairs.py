@@ -9,6 +9,8 @@ from torch.nn import Module
 
 Place = tuple[Any, ...]
 """The name of a module's attribute, and the keys that lead to a tensor inside it."""
+WRAPPED = ("_orig_mod", "_checkpoint_wrapped_module")
+"""The names under which `torch.compile` and `checkpoint_wrapper` hold a module."""
 _MOST_ITEMS = 1000
 """A longer list or dict is a table of other things, such as labels."""
 
@@ -69,14 +71,10 @@ def _beneath_wrappers(outer: Module, kind: str) -> Module:
     return module
 
 
-def compiled_modules(model: Module) -> list[Wrapper]:
-    """Returns the wrappers that `torch.compile` has left. With those in place, some models cannot even be saved."""
-    places = ((parent, *each) for parent in model.modules() for each in children_of(parent).items())
-    return [
-        Wrapper(parent, name, inner)
-        for parent, name, x in places
-        if (inner := children_of(x).get("_orig_mod")) is not None
-    ]
+def pytorchs_wrappers(model: Module) -> list[Wrapper]:
+    """Returns the wrappers that need no opened model to be seen. With those in place, some cannot even be saved."""
+    places = ((parent, name, children_of(x)) for parent in model.modules() for name, x in children_of(parent).items())
+    return [Wrapper(parent, name, inner[key]) for parent, name, inner in places for key in WRAPPED if key in inner]
 
 
 @contextlib.contextmanager
