@@ -32,6 +32,10 @@ Three things were missed in the first sketch.
 - **A stale copy does not know who came later.** Its placement names a and b, while the run has gone on with a and the spare c. So `submit --hosts` stores the list of all hosts with the log, and all of them count.
 - **A log that has gone back must not overwrite the copies.** A copy that contradicts the leader is replaced only by a log with a later commit, which takes `--from-step`.
 
+One more was found by a test. The hosts in the submitter's note count too, and the note gains the new etcd's hosts before the log is restored. So fresh hosts in place of a lost rack blocked the restoration. Only noted hosts that do not answer count now.
+
+With the copies, etcd no longer needs three members to be safe. A run on two hosts, or on the one that is left, has a single member. The cost of the copies is one more round trip and a synced write for each commit, which has not been measured.
+
 ## Why `train` does not restore the log by itself
 
 A machine that was down while others joined has a copy that looks complete, and lists only the machines of its day. Only the user or the launcher knows which machines there are. `submit --hosts` knows, and restores with no
