@@ -20,6 +20,18 @@ A copy takes the first free place of its project, and not a name from its hash. 
 
 The first version showed its links. A review found that `os.walk` and `Path.rglob` then skip `data/train/` in silence if `data/` holds a script, and that an unsorted listing has another order on each machine's disk. So Python's listings hide the links and keep the order.
 
+## What it costs
+
+These are seconds of processor time on a busy machine, each the median of three.
+
+| The working directory | Names | MB | To pack | To unpack | To clear |
+|---|--:|--:|--:|--:|--:|
+| One job | 5 | 0.002 | 0.001 | 0.009 | 0.016 |
+| This repository | 1,773 | 7.4 | 0.10 | 0.10 | 0.09 |
+| `/usr/share`, which fills the copy | 6,412 | 16 | 0.52 | 0.24 | 0.34 |
+
+We expected to add 350 lines for the 2,460 that went, and added about 2,100. The copy itself is small. The rest keeps what 0.2.0 allowed or refused: writes beside the job, listings, absolute paths, other import paths, and a Secret of 1 MB.
+
 ## Writes
 
 Copying files back at the end loses the appends of all machines but one, and fills `/tmp` with a job's caches. So Python's writes are made on the originals. Other programs' are copied back, which is all that can be done for them.
@@ -57,4 +69,5 @@ Every case of the deleted tests is in `tests/project/` or `tests/api/`. These en
 | An index among data grows | Accepted | It is frozen, or refused, unless declared. |
 | A global that the job does not use is assigned to | Refused | Accepted. |
 | A module is edited between two calls of `open` | Imported again | Refused until it is reloaded. |
+| `pod_trains_the_images_job_instead_of_the_volumes` starts a pod from a dry run | Right | Right, once `meshcut init` has made the run. |
 | `module_imported_late_is_not_frozen` waits for a marker beside the job | It sees the marker | It waits out its own limit, and gives the right sum. |
