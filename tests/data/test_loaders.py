@@ -262,6 +262,25 @@ class Unseeded(data.Sampler):
         return iter(np.random.default_rng().permutation(COUNT))
 
 
+class Counting(data.IterableDataset):
+    """It counts its own epochs, so it cannot start one over."""
+
+    epoch = 0
+
+    def __iter__(self):
+        self.epoch += 1
+        return ({"id": each} for each in np.random.default_rng(self.epoch).permutation(COUNT))
+
+
+class Scaling(data.DataLoader):
+    def __iter__(self):
+        return (2 * batch for batch in super().__iter__())
+
+
+def with_own_generator(examples, generator=np.random.default_rng(0)):
+    return {"id": generator.random(len(examples))}
+
+
 RAGGED = [{"id": torch.ones(1 + at // 6)} for at in range(COUNT)]
 REFUSED = {
     "Pad": partial(data.DataLoader, RAGGED, 4),
@@ -271,6 +290,10 @@ REFUSED = {
     "is an iterator": partial(data.DataLoader, Noisy(), 4, sampler=itertools.count()),
     "batches of 1 and of 3": partial(data.DataLoader, Noisy(), batch_sampler=[[0], [1, 2], [3, 4, 5]]),
     "yields no batch": partial(data.DataLoader, Noisy(3), 4, drop_last=True),
+    "other records each time": partial(data.DataLoader, Counting(), 4),
+    "its own `__iter__`": partial(Scaling, range(8), 4),
+    "collator gives another batch": partial(data.DataLoader, Noisy(), 4, collate_fn=with_own_generator, num_workers=2),
+    "another batch each time": partial(data.DataLoader, Sharded(), 4, collate_fn=with_own_generator),
     "KeyError": partial(data.DataLoader, Noisy(), 4, collate_fn=lambda examples: examples[0]["label"]),
 }
 

@@ -15,9 +15,10 @@ import msgspec
 import torch
 from torch.utils import data as torch_data
 
-from meshcut.data.loaders import collated, own_collator
+from meshcut.data.loaders import collated, own_collator, require_repeated
 from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream
 from meshcut.data.records import hash_record
+from meshcut.data.samplers import require_plain_loader
 from meshcut.data.seeding import Generators, mixed
 from meshcut.data.sources import Opened, Streamed
 from meshcut.data.stacking import Records, stacked
@@ -33,7 +34,9 @@ class LoadedStream(Streamed):
     gives_tensors = may_be_ragged = True
 
     def __init__(self, loader: torch_data.DataLoader[Any], gives_batches: bool = False) -> None:
+        require_plain_loader(loader)
         self._loader, self.batch_size = loader, loader.batch_size
+        self._has_collated = False
         self.gives_batches = gives_batches and not loader.batch_size
         self.collator = own_collator(loader) if loader.batch_size else None
         is_copied = loader.num_workers or hasattr(loader.dataset, "load_state_dict")
@@ -42,7 +45,7 @@ class LoadedStream(Streamed):
 
     def hash_records(self) -> int:
         """The rest of the records are vouched for by the place."""
-        return hash_record([self.first()])
+        return hash_record([self.hash_of_first()])
 
     def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
         loader = self._loader
@@ -68,7 +71,14 @@ class LoadedStream(Streamed):
     def assemble(self, records: Records) -> Any:
         if not self.batch_size:
             return stacked(records)
-        return collated(self._loader.collate_fn, list(records.load(range(len(records)))), records.seed)
+
+        def collate() -> Any:
+            return collated(self._loader.collate_fn, list(records.load(range(len(records)))), records.seed)
+
+        if self.collator and not self._has_collated:
+            require_repeated(collate)
+            self._has_collated = True
+        return collate()
 
 
 def _open(loader: torch_data.DataLoader[Any], dataset: Any, generators: Generators, state: bytes | None) -> Opened:

@@ -28,6 +28,11 @@ from meshcut.errors import DataFault, MeshcutError
 from meshcut.nests import leaves_in_order, map_in_order
 
 _HASHED_EXAMPLES = 32
+_NOT_REPEATED = (
+    "The DataLoader's {part} each time for the same {given}, so a run could not repeat a step. Have it draw from "
+    "`random`, `np.random` or `torch`, which Meshcut seeds, and not from a generator that it keeps. For a library's "
+    "object, leave out its `seed`, or seed it from one of those in each call."
+)
 _LAZY_DTYPES = (torch.bool, torch.uint8, torch.int8, torch.int16, torch.int64, torch.float16, torch.float32)
 """A lazy leaf is one of NumPy's, and from these dtypes it comes to a PyTorch step as the same tensor."""
 
@@ -68,18 +73,25 @@ class LoadedExamples(Indexed):
         return hash_record([self._sampling.identity()])
 
     def hash_records(self) -> int:
-        """Hashes evenly spaced examples, and refuses a dataset that would not give them again."""
+        whole = hash_dataset(self._loader.dataset) if isinstance(self._loader.dataset, list) else 0
+        return hash_record([self._order, whole, self._samples])
+
+    @functools.cached_property
+    def _samples(self) -> list[int]:
+        """The hashes of evenly spaced examples. It refuses a dataset or a collator that would not repeat itself."""
+
+        def hashes(indices: list[Any]) -> list[int]:
+            return [*map(hash_record, self._examples(indices, [0] * len(indices), is_rare=True))]
+
         drawn = self._sampling.first_indices()
         indices = drawn[:: max(len(drawn) // _HASHED_EXAMPLES, 1)]
-        first, again = (self._examples(each, [0] * len(each), is_rare=True) for each in (indices, indices[:2]))
-        if hash_record(again) != hash_record(first[:2]):
-            raise DataFault(
-                "The DataLoader's dataset gives another example each time that it is asked for the same one, so a run "
-                "could not repeat a step. Have it draw from `random`, `np.random` or `torch`, which Meshcut seeds for "
-                "each example, and not from a generator that it keeps."
-            )
-        whole = hash_dataset(self._loader.dataset) if isinstance(self._loader.dataset, list) else 0
-        return hash_record([self._order, whole, first])
+        found = hashes(indices)
+        if hashes(indices[::-1])[::-1] != found:
+            raise DataFault(_NOT_REPEATED.format(part="dataset gives another example", given="index"))
+        if self.collator and not self._loader.worker_init_fn:
+            batch = self._sampling.indices(range(self._sampling.batch_size), 0)
+            require_repeated(lambda: self._reading(batch, [0] * len(batch), collates=True))
+        return found
 
     @functools.cached_property
     def like(self) -> Any:
@@ -100,6 +112,7 @@ class LoadedExamples(Indexed):
     def assemble(self, records: Records) -> Any:
         if not (self._is_batched or self._gives_items):
             return stacked(records)
+        _ = self._samples
         is_alone = records.positions is not None
         if self._gives_items or self.collator or (is_alone and self._reading.sees_batches):
             return self._collated(records, range(len(records)))
@@ -203,6 +216,12 @@ def _seeds(positions: Sequence[int], seed: int) -> list[int]:
 def own_collator(loader: torch_data.DataLoader[Any]) -> Callable[[Any], Any] | None:
     """Returns a loader's `collate_fn`, unless that is PyTorch's default."""
     return None if loader.collate_fn in (torch_data.default_collate, torch_data.default_convert) else loader.collate_fn
+
+
+def require_repeated(collate: Callable[[], Any]) -> None:
+    """Refuses a collator whose batch depends on those that it has made before."""
+    if hash_record(collate()) != hash_record(collate()):
+        raise DataFault(_NOT_REPEATED.format(part="collator gives another batch", given="examples"))
 
 
 def collated(collate: Callable[[Any], Any], examples: Any, seed: int) -> Any:

@@ -49,6 +49,7 @@ class Sampling:
     """
 
     def __init__(self, loader: torch_data.DataLoader[Any]) -> None:
+        require_plain_loader(loader)
         self._loader = loader
         batches: Any = loader.batch_sampler
         is_plain = type(batches) is torch_data.BatchSampler
@@ -76,7 +77,8 @@ class Sampling:
     @property
     def examples_a_pass(self) -> int:
         """If passes may differ in their length, this is only the unit in which the place is given."""
-        return self._pass_length or max(len(self._loader.dataset), 1)  # type: ignore[arg-type]
+        dataset = self._loader.dataset
+        return self._pass_length or (max(len(dataset), 1) if isinstance(dataset, Sized) else _LONGEST_PASS)
 
     def identity(self) -> list[Any]:
         """Returns what tells this order from another. It refuses a sampler that would not give its order again."""
@@ -216,6 +218,17 @@ class Sampling:
                 chunk += waiting[:size]
                 del waiting[:size]
         return chunk
+
+
+def require_plain_loader(loader: torch_data.DataLoader[Any]) -> None:
+    """Refuses a subclass that makes its batches in its own way, since taking it apart would leave that code out."""
+    for method in ("__iter__", "_get_iterator"):
+        if getattr(type(loader), method, None) is not getattr(torch_data.DataLoader, method):
+            raise DataFault(
+                f"The loader is a {type(loader).__name__}, which has its own `{method}`. Meshcut takes a DataLoader "
+                "apart, and would not run that code. Give a plain DataLoader, with any changes to its batches in "
+                "`collate_fn`. If a library has wrapped your loader, give the one that you made."
+            )
 
 
 def _require_whole_dataset(sampler: Any) -> None:

@@ -4,6 +4,7 @@ import abc
 import contextlib
 import copy
 import functools
+import itertools
 import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, NamedTuple, Self
@@ -14,6 +15,8 @@ from meshcut.data.records import hash_record
 from meshcut.data.stacking import Records, stacked
 from meshcut.errors import BadInput, DataFault
 from meshcut.plain_numbers import as_annotated
+
+_COMPARED_RECORDS = 3
 
 _recordings: dict[object, tuple[int, list["Source"]]] = {}
 """Each open block of `recording_sources`, with its thread."""
@@ -196,6 +199,20 @@ class Streamed(Source):
 
     def cut(self, lengths: Collection[int]) -> dict[int, Source]:
         return dict.fromkeys(lengths, self)
+
+    def hash_of_first(self) -> int:
+        """Returns the first record's hash. It refuses a stream that begins otherwise when it is opened again."""
+        self.opened_by = None
+        first, again = (
+            [*map(hash_record, itertools.islice(self.open(0, 0, 0, None).records, _COMPARED_RECORDS))] for _ in range(2)
+        )
+        if first != again:
+            raise DataFault(
+                "A stream gives other records each time that it starts over, so a run could not go on after a failure. "
+                "Have it draw from `random`, `np.random` or `torch`, which Meshcut seeds, or from a generator that its "
+                "`__iter__` makes and seeds. Meshcut calls a dataset's `set_epoch` before each pass."
+            )
+        return first[0] if first else hash_record(self.first())
 
     def first(self) -> Any:
         """Reads the first record of the first lane."""

@@ -92,7 +92,7 @@ class Stream(Streamed):
     def hash_records(self) -> int:
         """The rest of the records are vouched for by each lane's place."""
         corpus = self.hash_corpus() if is_from_grain(self._data) else 0
-        start = digests_of_rows(self.first(), 0)[0] if self.gives_batches else hash_record(self.first())
+        start = digests_of_rows(self.first(), 0)[0] if self.gives_batches else self.hash_of_first()
         return hash_record([corpus, start])
 
     @functools.cached_property
