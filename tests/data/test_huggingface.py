@@ -116,6 +116,25 @@ def test_lanes_share_out_the_shards_and_the_users_dataset_is_not_changed(load):
         Stream(stream, lanes=8)
 
 
+@pytest.mark.parametrize(
+    "hold_out",
+    [lambda x: x.skip(40), lambda x: x.take(900), lambda x: x.filter(lambda _, at: at % 9, with_indices=True)],
+)
+def test_lanes_are_refused_if_each_would_count_records_for_itself(load, hold_out):
+    with pytest.raises(BadInput, match="by their numbers"):
+        Stream(hold_out(load()).map(noted), lanes=4)
+
+
+def test_the_lanes_of_a_generator_function_agree_on_a_shuffle_of_the_files():
+    def lane_of(lane, lanes):
+        firsts = list(range(0, 8 * ROWS, ROWS))
+        random.shuffle(firsts)
+        yield from generate(firsts[lane::lanes])
+
+    run = Run().train(lambda: Feed(Stream(lane_of, lanes=4), batch_size=ROWS), 8, machines=2)
+    assert sorted(run.rows("id")) == list(range(8 * ROWS))
+
+
 def test_a_map_may_draw_from_the_global_generators(load):
     build = feed_of(lambda: load().map(noted).map(lambda _: {"noise": random.random() + np.random.rand()}))
     run = Run().train(build, 120)

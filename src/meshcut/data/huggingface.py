@@ -8,6 +8,7 @@ from datasets import iterable_dataset as library
 
 from meshcut.data.seeding import mixed
 from meshcut.data.shuffle_buffer import with_resumable_buffers
+from meshcut.errors import BadInput
 
 _CUTS = (library.SkipExamplesIterable, library.TakeExamplesIterable)
 _EPOCHS_APART = 1 << 40
@@ -26,6 +27,24 @@ def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int) -> datas
     later = passes + (mixed(seed) % _EPOCHS_APART if seed else 0)
     own.set_epoch(dataset.epoch + later * _may_be_reshuffled(dataset._ex_iterable))
     return own
+
+
+def require_lanes(dataset: datasets.IterableDataset, lanes: int) -> None:
+    """Refuses a dataset whose shards would not add up to its own records."""
+    if lanes > dataset.num_shards:
+        raise BadInput(
+            f"The dataset has {dataset.num_shards} shards, which cannot make {lanes} lanes. Give fewer lanes, or save "
+            "the data in more files."
+        )
+    counts_records = (*_CUTS, library.StepExamplesIterable)
+    is_split_by_node = getattr(dataset._distributed, "world_size", 1) > 1
+    nodes = _nodes(dataset._ex_iterable)
+    if is_split_by_node or any(isinstance(x, counts_records) or getattr(x, "with_indices", False) for x in nodes):
+        raise BadInput(
+            "The dataset picks records by their numbers, with `skip`, `take`, `with_indices` or a split by node. Each "
+            "lane would count for itself, and so pick other records, such as those that you hold out. Give it no "
+            "lanes, or hold out whole files."
+        )
 
 
 def _may_be_reshuffled(root: Any) -> bool:

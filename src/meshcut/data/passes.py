@@ -9,11 +9,12 @@ import contextlib
 import copy
 import gc
 import itertools
+import os
 import sys
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterator
-from typing import Any
+from typing import Any, ClassVar
 
 import msgspec
 
@@ -29,17 +30,40 @@ _STATE_BYTES_A_RECORD = 64
 _LAST_READS_S = 0.5
 """Arrow's threads abort the process if they are still reading as it exits, and nothing can wait for them."""
 
-_unfinished: "weakref.WeakSet[Generator[Any, None, None]]" = weakref.WeakSet()
-"""The iterators of Hugging Face's streams."""
 
+class _ClosedInOrder(Iterator[Any]):
+    """An iterator of Hugging Face's, which is closed when the next one is opened after it has been dropped, or at exit.
 
-def _close_unfinished() -> None:
-    """A process never exits if Arrow is still in the middle of a Parquet file when Python shuts down."""
-    for each in list(_unfinished):
-        with contextlib.suppress(Exception):  # Another thread may be inside it.
-            each.close()
-    gc.collect()
-    time.sleep(_LAST_READS_S)
+    Closing one waits for its threads. The garbage collector might do that on one of those very threads, or in a fork
+    that lacks them. And a process never exits if Arrow is still in the middle of a Parquet file.
+    """
+
+    _open: ClassVar[dict[Generator[Any, None, None], tuple[int, "weakref.ref[_ClosedInOrder]"]]] = {}
+    """Each library's iterator, with the process that has opened it and whatever reads it."""
+
+    def __init__(self, records: Generator[Any, None, None]) -> None:
+        self._close(only_dropped=True)
+        self._records = records
+        self._open[records] = os.getpid(), weakref.ref(self)
+        atexit.unregister(self._close_at_exit)
+        atexit.register(self._close_at_exit)
+
+    def __next__(self) -> Any:
+        return next(self._records)
+
+    @classmethod
+    def _close(cls, only_dropped: bool) -> None:
+        for records, (process, reader) in list(cls._open.items()):
+            if process == os.getpid() and not (only_dropped and reader()):
+                cls._open.pop(records, None)
+                with contextlib.suppress(Exception):  # Nobody wants the record that it was reading ahead.
+                    records.close()
+
+    @classmethod
+    def _close_at_exit(cls) -> None:
+        cls._close(only_dropped=False)
+        gc.collect()
+        time.sleep(_LAST_READS_S)
 
 
 def is_huggingface_stream(dataset: Any) -> bool:
@@ -66,9 +90,7 @@ def open_plainly(dataset: Any, state: bytes | None) -> Opened:
         dataset.load_state_dict(states.decode(state))
     records: Any = iter(dataset)
     if is_huggingface_stream(dataset):
-        _unfinished.add(records)
-        atexit.unregister(_close_unfinished)
-        atexit.register(_close_unfinished)
+        records = _ClosedInOrder(records)
     if state and hasattr(records, "set_state"):
         records.set_state(states.decode(state))
     return Opened(records, _saver(dataset, records))

@@ -54,11 +54,10 @@ class Stream(Streamed):
                 f"A {type(data).__name__} cannot be split into {lanes} lanes. Give the Stream a function that takes a "
                 "lane and the number of lanes, and returns that part of the data."
             )
-        if not self._is_function and self.lanes > getattr(data, "num_shards", self.lanes):
-            raise BadInput(
-                f"The dataset has {data.num_shards} shards, which cannot make {lanes} lanes. Give fewer lanes, or "  # type: ignore[union-attr]
-                "save the data in more files."
-            )
+        if self.lanes > 1 and is_huggingface_stream(data):
+            from meshcut.data import huggingface
+
+            huggingface.require_lanes(data, self.lanes)
         self.has_one_iterator = not (self._is_function or self.lanes > 1 or isinstance(data, list | tuple))
         self.has_one_iterator &= not (is_from_grain(data) or hasattr(data, "load_state_dict"))
         self.may_be_ragged = is_huggingface_stream(data)
@@ -76,14 +75,16 @@ class Stream(Streamed):
             raise BadInput("A Stream must be able to start over after a failure. Give it a dataset, not an iterator.")
         dataset = self._data
         if self._is_function:
-            with seeded(mixed(seed, passes)):  # Every lane has to see the same shuffle of the files.
+            with seeded(mixed(seed, passes)):
                 dataset = self._data(lane, self.lanes)
         elif self.lanes > 1:
             dataset = dataset.shard(self.lanes, lane)
         dataset = for_pass(dataset, passes, seed, sets_epoch=not self.gives_batches)
         if self.gives_batches:
             return open_plainly(dataset, state)
-        return SeededPass(dataset, Generators.of_seed(mixed(seed, passes, lane)), state).opened()
+        # The user's own lanes may shuffle the files and then take their share, so all of those need the same seeds.
+        own = lane if is_huggingface_stream(self._data) else 0
+        return SeededPass(dataset, Generators.of_seed(mixed(seed, passes, own)), state).opened()
 
     def hash_corpus(self) -> int:
         """Returns a hash of the records behind the stream, as far as they can be reached without iterating."""

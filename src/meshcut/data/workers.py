@@ -22,7 +22,7 @@ import torch
 from torch.utils.data import DataLoader
 from torch.utils.data._utils import worker as torch_worker
 
-from meshcut.errors import MeshcutError
+from meshcut.errors import DataFault, MeshcutError
 
 _IDLE_S = 60.0
 """Workers end after so long without a task. A command needs them only for its first batches."""
@@ -55,13 +55,15 @@ class Workers:
         """Begins those of some tasks that have not been begun, and returns the result of the one with this key."""
         with self._own_lock():
             for each, arguments in wanted.items():
-                if each not in self._ahead:
-                    try:
-                        self._ahead[each] = self._submit(*arguments())
-                    except MeshcutError:
-                        if each == key:
-                            raise
-                        break  # It comes again if the run gets so far.
+                if each in self._ahead:
+                    continue
+                try:
+                    given = arguments()
+                except DataFault:
+                    if each == key:
+                        raise
+                    break  # It comes again if the run gets so far.
+                self._ahead[each] = self._submit(*given)
             future = self._ahead.pop(key)
             while len(self._ahead) > _MOST_PLACES * self.batches_ahead:
                 self._ahead.popitem(last=False)[1].cancel()
