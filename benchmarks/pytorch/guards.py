@@ -1,8 +1,10 @@
-"""Times what a batch loader does for a PyTorch job: getting ready, and then making each batch behind the wall.
+"""Times what a batch loader does for a PyTorch job: getting ready, and then making and confirming each step's batch.
 
-python -m benchmarks.pytorch.guards [LAYERS ...]
+python -m benchmarks.pytorch.guards [LAYERS ...]       # in processor time; it runs on release 0.2.0 too
+meshcut train benchmarks/pytorch/guards.py --set layers=8 --set width=256 --set pure=1 ...
 """
 
+import statistics
 import sys
 import time
 from functools import partial
@@ -13,13 +15,13 @@ import transformers
 
 import meshcut.torch
 
-BATCHES = 200
+BATCHES = 20
 
 
-def make(layers: int) -> tuple[Any, Any]:
-    """Returns a narrow Llama, since the guards' cost depends on the number of its objects and not on their sizes."""
-    sizes = {"hidden_size": 16, "intermediate_size": 32, "num_attention_heads": 2, "vocab_size": 16}
-    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(num_hidden_layers=layers, **sizes))
+def make(layers: int, width: int) -> tuple[Any, Any]:
+    """Returns a Llama. The check's cost depends on the number of its operators, and not on their sizes."""
+    sizes = {"hidden_size": width, "intermediate_size": 2 * width, "num_attention_heads": 2, "vocab_size": 16}
+    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(num_hidden_layers=layers, use_cache=False, **sizes))
     return model, torch.optim.AdamW(model.parameters())
 
 
@@ -31,21 +33,24 @@ def step(model: Any, optimizer: Any, ids: torch.Tensor) -> dict[str, Any]:
     return {"loss": loss}
 
 
+def build(mesh: Any, layers: Any = 2, width: Any = 16, length: Any = 8, pure: Any = "") -> meshcut.Job:
+    """Returns the job. Any value of `pure` turns the check off."""
+    schedule = partial(transformers.get_cosine_schedule_with_warmup, num_warmup_steps=5, num_training_steps=2000)
+    model, options = partial(make, int(layers), int(width)), {"pure": True} if pure else {}
+    return meshcut.torch.job(mesh, model, step, lambda n: torch.full((2, int(length)), n % 16), schedule, **options)
+
+
 def main() -> None:
     """Prints the times for each number of layers."""
-    schedule = partial(transformers.get_cosine_schedule_with_warmup, num_warmup_steps=5, num_training_steps=BATCHES)
-    make(1)  # This imports the model's code.
+    make(1, 16)  # This imports the model's code.
     for layers in map(int, sys.argv[1:] or ["2", "32"]):
-        job = meshcut.torch.job(
-            {"data": 1}, partial(make, layers), step, lambda n: torch.full((2, 8), n % 16), schedule
-        )
-        start = time.perf_counter()
-        job.batch(0)
-        ready = time.perf_counter()
+        job, times = build({"data": 1}, layers), []
         for number in range(BATCHES):
-            job.batch(1 + number)
-        each_ms = (time.perf_counter() - ready) / BATCHES * 1e3
-        print(f"{layers} layers: ready after {ready - start:.1f} s, and then {each_ms:.2f} ms a batch")
+            start = time.process_time()
+            job.batch(number)
+            getattr(job, "confirm_step", int)(number)
+            times.append(time.process_time() - start)
+        print(f"{layers} layers: ready after {times[0]:.1f} s, and then {statistics.median(times) * 1e3:.1f} ms a step")
 
 
 if __name__ == "__main__":

@@ -42,13 +42,15 @@ def translated(job, state, steps, on_mesh=False):
     for n in range(steps):
         if n in job.shape_changes:
             step = jax.jit(job.with_shapes_of(n).step)
-        state, reported = step(state, jax.tree.map(np.asarray, job.batch(n)))
+        batch = jax.tree.map(np.asarray, job.batch(n))
+        job.confirm_step(n)
+        state, reported = step(state, batch)
         metrics.append(jax.tree.map(np.asarray, reported))
     return Trained(metrics, state)
 
 
 def eager(make, step, batch, schedule, state, steps):
-    """It shares nothing with Meshcut but the first values of the parameters and the buffers."""
+    """It shares nothing with Meshcut but `deliver`, and the first values of the parameters and the buffers."""
     model, optimizer = make()
     with torch.no_grad():
         for name, tensor in tensors_of(model).items():
@@ -56,8 +58,7 @@ def eager(make, step, batch, schedule, state, steps):
                 tensor.copy_(torch.from_numpy(np.array(state[name], np.float64)))
     scheduler, metrics = schedule and schedule(optimizer), []
     for n in range(steps):
-        tensors = jax.tree.map(lambda x: torch.from_numpy(x) if isinstance(x, np.ndarray) else x, batch(n))
-        reported = step(model, optimizer, tensors)
+        reported = step(model, optimizer, meshcut.torch.deliver(batch(n)))
         metrics.append({k: _copied(v) for k, v in reported.items()})
         if scheduler:
             scheduler.step()

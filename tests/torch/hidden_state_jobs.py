@@ -267,7 +267,7 @@ def batch_assigns_to_a_weights_data():
     return job(make=lambda: made.extend(make()) or tuple(made), batch=sets)
 
 
-@refused("stage")
+@refused("for batch(6)")
 def batch_switches_to_a_third_object():
     stages = [SimpleNamespace(level=level) for level in range(3)]
     now = {"stage": stages[0]}

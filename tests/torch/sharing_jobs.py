@@ -100,7 +100,7 @@ def batch_writes_the_array_behind_a_buffer():
     return with_a_buffer_on(weights, lambda own, x: own, batch=after(lambda n: weights.fill(1 + n // 5)))
 
 
-# The batch's memory.
+# The batch's memory, of which the step gets a clone.
 
 
 def writing_to_the_batch(write, given=None):
@@ -117,28 +117,22 @@ def refilling(rows=8):
 MATCHING["step_scales_a_fresh_batch"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5), batch)
 MATCHING["step_scales_a_refilled_buffer"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5), refilling())
 MATCHING["step_masks_a_slice_of_the_data"] = lambda: writing_to_the_batch(lambda x: x.masked_fill_(x > 1, -1))
-REFUSED["step_scales_a_slice_of_the_data"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5)), "returns again"
-REFUSED["step_uses_what_it_masks"] = lambda: writing_to_the_batch(lambda x: x.max() * x.clamp_(max=1)), "returns again"
-REFUSED["step_writes_to_a_tensor_that_the_batch_has_twice"] = (
-    lambda: writing_to_the_batch(lambda pair: pair[0].mul_(0.5) + pair[1], lambda n: [batch(n)] * 2),
-    "shares its memory",
+MATCHING["step_scales_a_slice_of_the_data"] = lambda: writing_to_the_batch(lambda x: x.mul_(0.5))
+MATCHING["step_uses_what_it_masks"] = lambda: writing_to_the_batch(lambda x: x.max() * x.clamp_(max=1))
+MATCHING["step_writes_to_a_tensor_that_the_batch_has_twice"] = lambda: writing_to_the_batch(
+    lambda pair: pair[0].mul_(0.5) + pair[1], lambda n: [batch(n)] * 2
 )
+MATCHING["step_masks_a_position"] = lambda: writing_to_the_batch(lambda x: (x[-1].zero_(), x)[1])
+MATCHING["step_scales_a_partly_refilled_buffer"] = lambda: writing_to_the_batch(lambda x: x.div_(2), refilling(4))
 
 
-REFUSED["step_masks_a_position"] = lambda: writing_to_the_batch(lambda x: (x[-1].zero_(), x)[1]), "returns again"
-REFUSED["step_scales_a_partly_refilled_buffer"] = (
-    lambda: writing_to_the_batch(lambda x: x.div_(2), refilling(4)),
-    "part",
-)
-
-
-@refused("returns again")
+@matches
 def step_masks_a_slice_with_a_new_mask():
     data = batch(0)
     return writing_to_the_batch(lambda pair: pair[0].masked_fill_(pair[1], 0), lambda n: (data, batch(n) > 1))
 
 
-@refused("overwrites")
+@matches
 def step_keeps_a_buffer_that_batch_refills():
     def keeps(model, optimizer, x):
         previous, model.previous = getattr(model, "previous", x), x
@@ -160,7 +154,7 @@ MATCHING["batch_sets_a_flag_that_the_step_resets"] = lambda: resetting(
 )
 REFUSED["batch_reads_a_flag_that_the_step_resets"] = (
     lambda: resetting(lambda now: (1 + now.is_fresh, setattr(now, "is_fresh", True))[0]),
-    "is_fresh",
+    "that the step resets",
 )
 SETTING = {
     "autocast": lambda n: torch.set_autocast_enabled("cpu", n > 5),
@@ -224,7 +218,7 @@ REFUSED["scheduler_clears_the_state"] = (
         make=lambda: (model := torch.nn.Sequential(net()), torch.optim.Adam(model.parameters())),
         schedule=stepping(lambda optimizer, count: count == 5 and optimizer.state.clear()),
     ),
-    "optimizer.state",
+    "of the schedule",
 )
 
 
@@ -285,7 +279,7 @@ def step_uses_an_object_that_hides_its_state():
     return job(lambda: 1 + (len(packer.compress(b"x")) > 9))
 
 
-@refused("getcontext")
+@refused("for batch(5)")
 def batch_sets_the_precision_of_decimals():
     sets = after(lambda n: setattr(decimal.getcontext(), "prec", 28 + (n < 5)))
     return job(lambda: decimal.getcontext().prec / 28, batch=sets)
@@ -373,15 +367,15 @@ def counted(values):
 
 REFUSED["batch_changes_a_registry_with_a_lock"] = (
     lambda: using_a_package(lambda lab: lab.locked()["weight"], lambda lab, n: lab.locked().update(weight=1 + n // 5)),
-    "_LOCKED",
+    "for batch(5)",
 )
 REFUSED["batch_changes_a_large_registry"] = (
     lambda: using_a_package(lambda lab: lab.large()["weight"], lambda lab, n: lab.large().update(weight=1 + n // 5)),
-    "_LARGE",
+    "for batch(5)",
 )
 REFUSED["step_counts_in_a_registry_with_a_lock"] = (
     lambda: using_a_package(lambda lab: 1 + counted(lab.locked()) // 9),
-    "_LOCKED",
+    "something else",
 )
 MATCHING["both_sides_log_to_a_registry_with_a_lock"] = lambda: using_a_package(
     lambda lab: counted(lab.locked()) and 2, lambda lab, _: counted(lab.locked())
@@ -401,15 +395,15 @@ def padded(tokenizer, length):
 MATCHING["both_sides_set_a_tokenizers_padding"] = lambda: with_a_tokenizer(lambda it: padded(it, 2), padded)
 REFUSED["batch_sets_a_tokenizers_padding"] = (
     lambda: with_a_tokenizer(lambda it: len(it.encode("a")), lambda it, n: padded(it, 1 + n // 5)),
-    "tokenizer",
+    "for batch(5)",
 )
 REFUSED["batch_adds_a_token"] = (
     lambda: with_a_tokenizer(lambda it: it.get_vocab_size(), lambda it, n: n == 5 and it.add_tokens(["b"])),
-    "tokenizer",
+    "for batch(5)",
 )
 
 
-@refused("libc")
+@refused("for batch(5)")
 def batch_sets_a_compiled_librarys_variable():
     libc = ctypes.CDLL(None)
     libc.getenv.restype = ctypes.c_char_p
@@ -426,7 +420,7 @@ def batch_changes_a_list_on_one_of_pythons_modules():
     return job(lambda: len(string.stages[0]), batch=after(lambda n: n == 5 and string.stages.insert(0, "longer")))
 
 
-@refused("level")
+@refused("for batch(5)")
 def batch_sets_a_level_that_the_step_looks_up():
     sets = after(lambda n: logging.getLogger("a job").setLevel(1 + n // 5))
     return job(lambda: logging.getLogger("a job").level, batch=sets)
@@ -579,11 +573,11 @@ MATCHING["dict_has_masks_under_the_same_keys"] = reading(
 )
 REFUSED["dict_has_a_private_number"] = (
     reading(lambda it: float(it._count), with_attributes(lambda x: {"_count": int((x > 0).sum())})),
-    "_count",
+    "for batch(1)",
 )
 
 
-@refused("_encodings")
+@refused("for batch(1)")
 def step_asks_a_batch_for_its_words():
     tokenizer = tokenizers.Tokenizer(tokenizers.models.WordLevel({"a": 0}, "a"))
     encodes = lambda n: transformers.BatchEncoding({"x": batch(n)}, [tokenizer.encode("a" * (n + 1))])

@@ -94,13 +94,13 @@ def batch_sets_a_weight_late():
     return job(lambda: config.weight, batch=after(lambda n: setattr(config, "weight", 1.0 + (n > 5))))
 
 
-@refused("config.n")
+@matches
 def batch_sets_a_number_that_matters_only_later():
     config = SimpleNamespace(n=0)
     return job(lambda: 2.0 if config.n > 500 else 1.0, batch=after(lambda n: setattr(config, "n", n)))
 
 
-@refused("config.phase")
+@refused("for batch(6)")
 def batch_sets_a_phase_that_is_tested_by_identity():
     Phase = enum.Enum("Phase", "A B C")
     config = SimpleNamespace(phase=Phase.A)
@@ -114,19 +114,19 @@ def batch_adds_a_key():
     return job(lambda: config.get("extra", 1.0), batch=after(lambda n: n == 4 and config.update(extra=2.0)))
 
 
-@refused("weights")
+@refused("for batch(4)")
 def batch_writes_a_tensors_data():
     weights = torch.ones(())
     return job(lambda: weights, batch=after(lambda n: weights.data.fill_(1 + n // 4)))
 
 
-@refused("MESHCUT_TEST_WEIGHT")
+@refused("for batch(4)")
 def batch_sets_the_environment():
     sets = after(lambda n: os.environ.update(MESHCUT_TEST_WEIGHT=str(1 + n // 4)))
     return job(lambda: float(os.getenv("MESHCUT_TEST_WEIGHT")), batch=sets)
 
 
-@refused("bias")
+@refused("for batch(3)")
 def batch_freezes_a_weight():
     made = []
     freezes = after(lambda n: n == 3 and made[0].bias.requires_grad_(False))

@@ -48,7 +48,6 @@ def test_a_write_to_a_reshape_of_a_transposed_batch(write, scale):
     assert_as_eager(reading(lambda x: write(scale(x, 2)), transposed))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only batch 0 and tensors of its size are looked at.")
 @pytest.mark.parametrize(
     "case",
     [
@@ -57,8 +56,8 @@ def test_a_write_to_a_reshape_of_a_transposed_batch(write, scale):
     ],
     ids=["copy_of_a_part", "later_batches"],
 )
-def test_a_write_to_a_reshape_may_depend_on_any_layout(case):
-    assert_as_eager_or_refused(case)
+def test_a_write_to_a_reshape_depends_on_no_layout(case):
+    assert_as_eager(case)
 
 
 def test_a_private_attribute_that_batch_0_lacks():
@@ -80,7 +79,6 @@ def test_an_unsent_attribute_answers_no_question(ask):
     assert_as_eager_or_refused(reading(ask, with_attributes(private)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="What the step reads is told by names alone.")
 def test_a_private_attribute_may_differ_if_another_object_has_its_name():
     other = SimpleNamespace(_rows=2)
     assert_accepted(reading(lambda _: other._rows, with_attributes(lambda x: {"_rows": x.tolist()})))
@@ -94,7 +92,6 @@ def test_an_unsent_dict_that_is_read_by_attribute_gives_no_default():
     assert_as_eager_or_refused(reading(lambda it: getattr(it._config, "weight", 1.0), private))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the object of batch 0 is asked for its names.")
 def test_a_private_object_may_gain_an_attribute():
     private = lambda n: with_attributes(lambda _: {"_it": SimpleNamespace(**({"weight": 0.5} if n > 3 else {}))})(n)
     assert_as_eager_or_refused(reading(lambda it: getattr(it._it, "weight", 1.0), private))
@@ -106,14 +103,12 @@ def moved(value):
     return value.to("cpu") if hasattr(value, "to") else value
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hidden object has no items, and no methods.")
 @pytest.mark.parametrize("private", [[Path("a.png")], torch.nn.Identity()], ids=["paths", "module"])
 def test_a_step_may_move_all_attributes_of_its_batch(private):
     move = lambda it: len([moved(each) for each in vars(it).values()])
     assert_accepted(reading(move, with_attributes(lambda _: {"_extra": private})))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only names in the code are compared.")
 def test_a_later_attribute_whose_name_is_in_a_variable():
     name = "boost"
 
@@ -124,7 +119,6 @@ def test_a_later_attribute_whose_name_is_in_a_variable():
     assert_as_eager_or_refused(reading(lambda x: getattr(x, name, 1.0), tagged))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Any write after a reshape fixes the strides.")
 def test_strides_may_differ_if_a_slice_is_copied_whatever_they_are():
     def shifted(x):
         (copy := x.mul_(2)[:, 1:].contiguous())[:, 0] = 1
@@ -133,13 +127,12 @@ def test_strides_may_differ_if_a_slice_is_copied_whatever_they_are():
     assert_accepted(reading(shifted, lambda n: batch(n).repeat(1, 1 + n % 2)[:, : batch(n).shape[1]]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The strides of later batches are not compared.")
 def test_a_write_to_a_clone_of_a_written_batch_that_is_transposed_later():
     def through_a_copy(x):
         (copy := x.mul_(2).clone()).flatten()[::2] = 0
         return copy.abs().mean()
 
-    assert_as_eager_or_refused(reading(through_a_copy, lambda n: batch(n).T.contiguous().T if n > 3 else batch(n)))
+    assert_as_eager(reading(through_a_copy, lambda n: batch(n).T.contiguous().T if n > 3 else batch(n)))
 
 
 def test_a_flag_may_be_told_from_a_tensor_by_identity():

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 torch = pytest.importorskip("torch")
+import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
 from meshcut.errors import BrokenRule  # noqa: E402
 from tests.torch.eager_loop import initial_state, translated  # noqa: E402
@@ -80,7 +81,7 @@ REFUSED = {
     "caught": catches,
     "in_a_library": of_a_library("it['flag'] is True"),
     "type_in_a_library": of_a_library("type(it['rate']) is float"),
-    "type_beside_a_use_as_a_class": defined("f = lambda it: isinstance(it, type) or type(it['rate']) is float", "a.py"),
+    "operator_called_by_c": lambda it: sum(map(operator.is_, it.values(), [True])),
 }
 MATCHING = {
     "as_numbers": lambda it: it["flag"] * it["count"] * it["rate"],
@@ -90,6 +91,7 @@ MATCHING = {
     "beside_another_flag": lambda it: it["flag"] + it["flag"] * (YES is True),
     "isinstance": lambda it: sum(isinstance(x, kind) for x in it.values() for kind in (bool, int, numbers.Real)) / 9,
     "type": lambda it: (type(it["flag"]) is bool) + (type(it["count"]) is int) + (type(it["rate"]) is float),
+    "type_beside_a_use_as_a_class": lambda it: isinstance(it, type) + (type(it["rate"]) is float) + (type(int) is type),
     "match": by_class,
     "isscalar": lambda it: np.isscalar(it["rate"]),
     "singledispatch": lambda it: dispatched(it["rate"]),
@@ -117,23 +119,21 @@ def test_private_settings_are_the_real_ones():
 
 
 @pytest.mark.parametrize("early, late", [(None, 1), (True, False), (1, True), (["a"], ["b"])])
-def test_a_private_setting_that_the_step_reads_may_not_change(early, late):
+def test_a_private_setting_that_the_arithmetic_depends_on_may_not_change(early, late):
     def make_batch(n):
         return with_attributes(lambda _: {"_mode": early if n < 30 else late})(n)
 
-    built(**reading(lambda _: 1, make_batch)()).batch(30)
-    with pytest.raises(BrokenRule, match=f"(?s)_mode.*{LINE}"):
-        built(**reading(lambda it: 1 + (it._mode is None), make_batch)()).batch(30)
+    built(**reading(lambda _: 1, make_batch)()).confirm_step(30)
+    (job := built(**reading(lambda it: 1 + (repr(it._mode) == repr(early)), make_batch)())).confirm_step(29)
+    with pytest.raises(BrokenRule, match=r"(?s)batch\(30\).*_jobs.py:\d+"):
+        job.confirm_step(30)
 
 
 @pytest.mark.parametrize("name", ["_count", "_task"])
-def test_a_private_attribute_that_is_not_compared_cannot_be_used(name):
+def test_any_private_attribute_is_the_batchs_own(name):
     task = type("Task", (), {})()
-    make_batch = with_attributes(lambda _: {"_count": 1, "_task": task})
     ask = lambda it: (it._task is task) if name == "_task" else 1 + vars(it)[name]
-    for given in reading(ask, make_batch)(), {"evaluate": lambda _, it: {"it": ask(it)}, "eval_batch": make_batch}:
-        with pytest.raises(BadInput, match=LINE):
-            initial_state(built(**given))
+    assert_as_eager(reading(ask, with_attributes(lambda _: {"_count": 1, "_task": task})))
 
 
 def test_a_step_may_keep_a_batch_that_has_private_attributes():
@@ -163,10 +163,8 @@ def test_strides_may_differ_if_nothing_is_reshaped_before_the_write(offset):
 
 
 @pytest.mark.parametrize("reshape", [torch.flatten, torch.Tensor.contiguous, lambda x: x.reshape(-1)])
-def test_strides_may_not_differ_otherwise(reshape):
-    job = built(**reading(lambda x: reshape(x).abs_().mean() + x.mean(), padded_or_cut)())
-    with pytest.raises(BadInput, match="other strides"):
-        job.batch(3)
+def test_strides_may_differ_before_a_write_to_a_reshape(reshape):
+    assert_as_eager(reading(lambda x: reshape(x).abs_().mean() + x.mean(), padded_or_cut))
 
 
 def test_a_debugger_still_sees_the_lines_of_a_watched_function():
@@ -189,8 +187,8 @@ def test_an_enum_that_changes_ends_the_run_at_once(kind):
     warm, main = kind("Phase", "WARM MAIN")
     case = reading(lambda phase: 1 + (phase is warm), lambda n: warm if n < 30 else main)
     assert_as_eager(case)
-    with pytest.raises(BrokenRule, match=f"(?s)MAIN.*{LINE}"):
-        built(**case()).batch(30)
+    with pytest.raises(BrokenRule, match=r"(?s)batch\(30\).*_jobs.py:\d+"):
+        built(**case()).confirm_step(30)
 
 
 @dataclasses.dataclass
@@ -224,18 +222,17 @@ def test_the_attributes_of_any_container_travel(name):
     assert [each["weight"] for each in metrics] == pytest.approx([batch(n).abs().mean().item() for n in range(3)])
 
 
-def test_the_attribute_of_a_tensor_cannot_be_used():
+def test_the_attribute_of_a_tensor_may_not_decide_the_arithmetic():
     case = weighted(torch.clone)
     assert_as_eager(reading(torch.mean, case["batch"]))
-    with pytest.raises(BadInput, match=f"(?s)weight.*{LINE}"):
+    with pytest.raises(BadInput, match=rf"(?s)batch\(1\).*{LINE}"):
         initial_state(built(**case))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No instruction of Python's makes the test.")
 def test_a_flag_may_be_tested_by_a_function_in_c():
     assert_as_eager(reading(lambda it: 1 + (bool in map(type, it.values())), scalars))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's scalars arrive as tensors, as its arrays do.")
-def test_a_float_of_numpys_is_a_float():
+def test_a_float_of_numpys_is_a_tensor_here_and_in_the_loop_that_a_job_stands_for():
+    assert torch.is_tensor(meshcut.torch.deliver(np.float64(1)))
     assert_as_eager(reading(lambda rate: 1 + isinstance(rate, float), lambda n: np.float64(n)))

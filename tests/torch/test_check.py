@@ -96,12 +96,12 @@ def check_eight_steps():
     from tests.torch.stateful_jobs import batch, make, step
 
     def looks(model, optimizer, given):
-        """A Python float reaches the mesh in 32 bits, which from batch 6 on are too few."""
+        """From batch 6 on, the batch tells which process has made it."""
         return step(model, optimizer, given[0]) | {"odd": given[1] % 2, "process": process[0]}
 
-    process = [0]
+    process, own = [0], os.getpid()
     notes = lambda: process.insert(0, os.getpid()) or make()
-    built = job({"data": 2}, notes, looks, lambda n: (batch(n), 1.0 + 2.0**30 * (n > 5)))
+    built = job({"data": 2}, notes, looks, lambda n: (batch(n), 1.0 + (n > 5 and os.getpid() != own)))
     failures = {(x.stage[:6], x.leaf) for x in meshcut.check(built, virtual=True, force_rewrites=False).failures}
     assert {stage for stage, leaf in failures if leaf == "metrics/odd"} == {"step 7", "step 8"}
     assert ("step 1", "metrics/process") in failures

@@ -8,7 +8,7 @@ from jax.sharding import PartitionSpec as P
 from torch import nn
 
 import meshcut.torch
-from meshcut.frontend.torch.sentry import Sentry
+from tests.torch.test_python_state import built, caller
 
 pytestmark = pytest.mark.processes
 
@@ -104,7 +104,7 @@ def test_a_function_sees_the_present_values_of_what_it_closes_over(tmp_path, cap
 
 def test_a_change_to_a_tensor_of_any_layout_is_noticed():
     for tensor in torch.ones(()), torch.ones(4, 3, dtype=torch.bfloat16).T, torch.ones(6)[::2], torch.ones(2).numpy():
-        sentry = Sentry({"tensors": [tensor]}, repeats=lambda: False)
-        assert not sentry.find_stale()
+        call, total = caller(built())[0], lambda _, tensor=tensor: torch.as_tensor(tensor).sum()
+        before = call(total)
         (tensor.data if torch.is_tensor(tensor) else tensor).__iadd__(1)
-        assert sentry.find_stale()
+        assert call(total) == 2 * before

@@ -70,17 +70,9 @@ def test_the_wall_stands_at_any_step_of_a_resumed_run():
     for given in {"batch": stateful_jobs.after(sets)}, {"schedule": stateful_jobs.by_lambda(sets)}:
         sets(0)
         (job := built(factor=lambda: config["weight"], **given)).batch(5000)
+        job.confirm_step(5000)
         with pytest.raises(BadInput, match=r"config\[weight\]"):
-            job.batch(5001)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Trials get only a share of the time.")
-def test_a_compiled_variable_is_watched_at_every_step(monkeypatch):
-    monkeypatch.setattr("meshcut.frontend.torch.clues.FREE_S", 0.0)  # A longer run would have used that up.
-    job = built(**REFUSED["batch_sets_a_compiled_librarys_variable"][0]())
-    with pytest.raises(BadInput):
-        for number in range(6):
-            job.batch(number)
+            job.confirm_step(5001)
 
 
 def test_a_refused_batch_is_refused_again():
@@ -231,10 +223,10 @@ def test_an_evaluation_keeps_the_order_of_a_dict_of_tensors():
     assert evaluated(job, "all")[0]["first"] == 1
 
 
-def test_an_evaluation_gets_the_strides_of_its_batch():
+def test_an_evaluation_gets_a_delivered_batch():
     masks, given = lambda _, x: {"it": sharing_jobs.masks_a_reshape(x)}, batch(0)[:, :3]
     job = built(evaluations={"all": Evaluation(masks, [given])})
-    assert evaluated(job, "all")[0]["it"] == pytest.approx(masks(None, given)["it"].item())
+    assert evaluated(job, "all")[0]["it"] == pytest.approx(masks(None, meshcut.torch.deliver(given))["it"].item())
 
 
 def test_a_datasets_text_is_there_but_cannot_be_used():

@@ -445,9 +445,9 @@ def test_a_variable_that_the_batch_or_the_schedule_sets_is_refused():
             "last": getattr(shared["scheduler"], "last_epoch", 0),
         }
 
-    with pytest.raises(BadInput, match=r"`batch`.* changes `shared\[step\]`"):
+    with pytest.raises(BadInput, match=r"batch\(1\).* reads `shared\[step\]`"):
         initial_state(meshcut.torch.job({"data": 1}, making(), listens, tells))
-    with pytest.raises(BadInput, match=r"`schedule`.* changes `shared\[scheduler\].last_epoch`"):
+    with pytest.raises(BadInput, match=r"batch\(1\).* reads `shared\[scheduler\].last_epoch`"):
         initial_state(meshcut.torch.job({"data": 1}, making(), listens, batch, schedule))
 
 

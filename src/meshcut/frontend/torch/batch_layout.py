@@ -9,7 +9,7 @@ differs ends the run. The user's own code gets a refusal instead, which comes at
 """
 
 from collections.abc import Mapping
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any
 
 import jax
@@ -26,6 +26,7 @@ OTHER_LAYOUT = (
     "so give all batches one layout, as with images of one size"
 )
 COMPARED_BATCHES = 8
+_MOST_REMEMBERED = 1024
 
 
 class BatchLayout:
@@ -35,8 +36,9 @@ class BatchLayout:
         """`leaves` has the name of the leaf that each of the batch's placeholders stands for."""
         self._leaves = leaves
         self._batch = cache(lambda step: _batch_or_none(batches, step))
+        self.common = lru_cache(_MOST_REMEMBERED)(self._common)
 
-    def common(self, value: Value) -> Array | None:
+    def _common(self, value: Value) -> Array | None:
         """Returns a value's elements if only the batch feeds it and the first batches agree on it, and else None."""
         if not all(call in self._leaves for call in calls_behind([value]) if is_input(call)):
             return None

@@ -1,14 +1,14 @@
-"""Carries a PyTorch job's batches to its step.
+"""Carries a PyTorch job's batches to its step, which gets what `deliver` returns.
 
-The user's batch is any nest of dicts, tuples, dataclasses and `BatchEncoding`s. It travels as a flat dict of NumPy
-arrays by leaf name, and is put together again, with tensors, for the step.
+The user's batch is any nest of dicts, tuples, dataclasses and `BatchEncoding`s. Its arrays and numbers travel as a flat
+dict of NumPy arrays by leaf name. All else stays behind, and reaches only the step's Python (tape.py).
 """
 
 import copy
 import dataclasses
 import enum
 import operator
-from collections.abc import Callable, Container, Iterable, Mapping, MutableMapping
+from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from functools import cached_property, partial
 from typing import Any
 
@@ -20,29 +20,74 @@ from meshcut.data import Rows
 from meshcut.errors import BadInput, BrokenRule
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.changes import definition_of
-from meshcut.frontend.torch.dtypes import array_of
-from meshcut.frontend.torch.private_attributes import PrivateAttributes, Unsent, frozen, kept
-from meshcut.frontend.torch.refusals import Crossing
+from meshcut.frontend.torch.dtypes import array_of, tensor_of
 from meshcut.frontend.torch.settings import keeping_settings
-from meshcut.frontend.torch.strides import Strides
 from meshcut.job.evaluation import NUMBER
 from meshcut.job.user_code import user_code
 from meshcut.objects import slots_of
 
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
+_NUMBERS = (bool, int, float)
+
+Private = Callable[[str, Any], Any]
+"""Takes the name and the value of a container's private attribute. Returns what the container's copy gets."""
 
 
-Private = Callable[[Any, str, str, Any], Any]
-"""Takes a container, its path, and the name and value of a private attribute. Returns what its copy gets."""
+def deliver(batch: Any) -> Any:
+    """Returns a batch as the step gets it. A job means `step(model, optimizer, deliver(batch(n)))`.
+
+    - Dicts, lists, tuples, dataclasses and `BatchEncoding`s are copied, with their attributes.
+    - Each tensor becomes a contiguous clone on the CPU, so it shares no memory with the data or with another leaf.
+    - NumPy's and JAX's arrays and scalars become tensors. Their int32 becomes int64, and their float64 float32.
+    - Python's numbers stay numbers, but a float is rounded to float32.
+    - Anything else, such as a text, stays as it is. The workers never see it, so the arithmetic must be the same for
+      each value that it takes.
+
+    Raises:
+        BadInput: A leaf cannot travel, as a sparse tensor cannot.
+    """
+
+    def cloned(name: str, leaf: Any) -> Any:
+        array = _carried(name, leaf, "The batch")
+        if type(leaf) in _NUMBERS:
+            return float(np.float32(leaf)) if type(leaf) is float else leaf
+        is_exact = isinstance(leaf, torch.Tensor | WideRows)
+        array = array_of(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf if is_exact else array)
+        return with_gradient_of(leaf, tensor_of(array).to(dtype_in_step(leaf)).contiguous())
+
+    return assemble(batch, cloned)
 
 
-def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "", private: Private = kept) -> Any:
+def assemble(batch: Any, convert: Callable[[str, Any], Any]) -> Any:
+    """Returns a copy of a batch, with `convert(name, leaf)` for each leaf that travels."""
+
+    def converted(name: str, leaf: Any) -> Any:
+        result = convert(name, leaf) if is_array(leaf) else leaf
+        if isinstance(leaf, torch.Tensor):  # Names that begin with `_` are left to PyTorch.
+            vars(result).update({key: value for key, value in vars(leaf).items() if not key.startswith("_")})
+        return result
+
+    return map_leaves(converted, batch, private=lambda _, value: _copied(value))
+
+
+def _copied(data: Any) -> Any:
+    """Copies plain containers, so that a recording cannot change batch 0. Unlike `deepcopy`, it keeps a sentinel."""
+    if type(data) is dict:
+        return {key: _copied(each) for key, each in data.items()}
+    return type(data)(map(_copied, data)) if type(data) in (tuple, list, set) else data
+
+
+def _kept(_: str, value: Any) -> Any:
+    return value
+
+
+def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "", private: Private = _kept) -> Any:
     """Returns a copy of a nest of containers, with `function(name, leaf)` for each thing that is not a container."""
 
     def inside(key: Any, child: Any) -> Any:
         return map_leaves(function, child, f"{name}/{key}" if name else str(key), private)
 
-    rebuilt = partial(_rebuilt, tree, inside, partial(private, tree, name))
+    rebuilt = partial(_rebuilt, tree, inside, private)
 
     if isinstance(tree, Mapping):
         if isinstance(tree, MutableMapping):
@@ -65,7 +110,7 @@ def map_leaves(function: Callable[[str, Any], Any], tree: Any, name: str = "", p
 def _rebuilt(
     container: Any,
     inside: Callable[[Any, Any], Any],
-    private: Callable[[str, Any], Any],
+    private: Private,
     old: dict[Any, Any],
     put: Callable[..., None] | None = None,
     create: Callable[[Iterable[Any]], Any] | None = None,
@@ -98,7 +143,7 @@ def _rebuilt(
         elif is_keyed and isinstance(value, list) and [*map(id, value)] == [*map(id, old)]:
             assign(key, value)
         elif value is None:
-            assign(key, private(key, None) if key.startswith("_") else None)
+            assign(key, None)
         elif not key.startswith("_") or isinstance(value, np.ndarray | torch.Tensor | Rows):
             mapped[key] = inside(f".{key}" if key in old else key, value)
         else:
@@ -111,26 +156,10 @@ def _rebuilt(
     return result
 
 
-def private_data_of(tree: Any, names: Container[str] | None = None) -> dict[str, Any]:
-    """Returns the private attributes of a nest of containers as they are compared, by path. `names` selects some."""
-    found = {}
-
-    def add(_: Any, path: str, name: str, value: Any) -> Any:
-        if names is None or name in names:
-            found[f"{path}.{name}"] = frozen(value)
-        return value
-
-    def add_of_tensor(path: str, leaf: Any) -> Any:
-        for name in _attributes_of_tensor(leaf):
-            add(leaf, path, name, True)  # Any use is refused, so only its presence counts.
-        return leaf
-
-    map_leaves(add_of_tensor, tree, private=add)
-    return found
-
-
 def is_array(leaf: Any) -> bool:
-    """Tells whether a leaf of a batch travels to the step. A member of an `IntEnum` does not, as of any other enum."""
+    """Tells whether a leaf of a batch travels. A member of an `IntEnum` does not, and nor does an array of texts."""
+    if isinstance(leaf, np.ndarray | np.generic):
+        return isinstance(getattr(torch, leaf.dtype.name, None), torch.dtype)
     return isinstance(leaf, ARRAYS) and not isinstance(leaf, enum.Enum)
 
 
@@ -167,6 +196,13 @@ def requires_grad(leaf: Any) -> bool:
     return isinstance(leaf, torch.Tensor | Rows) and getattr(leaf, "requires_grad", False)
 
 
+def with_gradient_of(leaf: Any, tensor: torch.Tensor) -> torch.Tensor:
+    """Returns the tensor for a leaf of a batch, with that leaf's place in autograd."""
+    if not requires_grad(leaf):
+        return tensor
+    return tensor.requires_grad_() if getattr(leaf, "is_leaf", False) else tensor.requires_grad_().clone()
+
+
 class DerivedRows(Rows):
     """Rows that are loaded from others, by a function of a slice."""
 
@@ -201,11 +237,6 @@ class Batches:
     ) -> None:
         """A function gives the `number` if that takes reading. If it `is_numbered`, a batch has its own as a leaf."""
         self.function, self.name, self._number, self.is_numbered = function, name, number, is_numbered
-        self.strides: dict[str, Strides] = {}
-        """Those of the tensors that the recorded code writes to, or whose reshapes it may write to."""
-        self.fixed_strides: set[str] = set()
-        """The tensors among those that it has reshaped before. Every batch must give them the same strides."""
-        self.private = PrivateAttributes()
 
     @property
     def number(self) -> int:
@@ -233,48 +264,34 @@ class Batches:
         return _form_of(leaves_of(self.first))
 
     @cached_property
-    def _private_data(self) -> dict[str, Any]:
-        return private_data_of(self.first)
-
-    @cached_property
     def shapes(self) -> dict[str, tuple[int, ...]]:
         """Those of the arrays that the step is recorded for."""
         return shapes_of(self.flatten(self.first, self.name))
 
-    def note_writes(self, names: Iterable[str]) -> bool:
-        """Adds to `strides`, and tells whether the code has to be recorded again with them."""
-        new = {name: Strides.of(self.arrays[name]) for name in names if name not in self.strides}
-        self.strides |= new
-        return not all(each.is_contiguous for each in new.values())
-
     def prepare(self) -> None:
         """Makes batch 0 now, since its tensors must be real ones."""
-        _ = self._form, self._private_data
+        _ = self._form
 
-    def __call__(self, step: int) -> dict[str, Any]:
+    def make(self, number: int) -> tuple[Any, dict[str, Any]]:
+        """Returns a batch as the user's function does, and its arrays."""
         self.prepare()  # This comes first, because the user's function may reuse its buffers.
-        arrays = self.flatten(self.function(step), f"{self.name}({step})")
-        return arrays | {NUMBER: np.int32(step)} if self.is_numbered else arrays
+        batch = self.function(number)
+        arrays = self.flatten(batch, f"{self.name}({number})")
+        return batch, arrays | {NUMBER: np.int32(number)} if self.is_numbered else arrays
+
+    def __call__(self, number: int) -> dict[str, Any]:
+        return self.make(number)[1]
 
     def flatten(self, batch: Any, label: str) -> dict[str, Any]:
-        """Returns the arrays of a batch, after comparing it with the first. Errors call it `label`."""
+        """Returns the arrays of a batch, after comparing their types with the first's. Errors call it `label`."""
         form, leaves = self._form, leaves_of(batch)
         if (found := _form_of(leaves)) != form:
-            name = next(name for name in form | found if form.get(name, Rows) != found.get(name, Rows))
-            reason = f'{label} has {found.get(name)!r:.60} at "{name}", and {self.name}(0) has {form.get(name)!r:.60}.'
-            remedy = "The step is compiled once, so only the values of arrays may differ. Make a choice a number."
+            name = next(name for name in form | found if form.get(name) != found.get(name))
+            new, old = (each.get(name, "no array") for each in (found, form))
+            reason = f'{label} has {new} at "{name}", and {self.name}({self.number}) has {old}.'
+            remedy = "The step is compiled once, so every batch needs the same arrays and numbers, with the same types."
             raise BrokenRule("\n".join([reason, *definition_of(self.function), remedy]))
-        if list(found) != list(form):
-            raise BadInput(f"{label} has the leaves of {self.name}(0) in another order. Keep one order.")
-        self._require_same_private_data(batch, label)
-        for name in sorted(self.fixed_strides):
-            is_alike = isinstance(leaf := leaves[name], torch.Tensor) and leaf.shape == self.arrays[name].shape
-            if is_alike and Strides.of(leaf) != self.strides[name]:
-                raise BadInput(
-                    f'The step reshapes "{name}" and then writes to it, but it has other strides in {label} than in '
-                    f"{self.name}(0). Make it contiguous() in every batch."
-                )
-        arrays = {name: self._array(name, leaves[name], label) for name in self.arrays}
+        arrays = {name: _carried(name, leaves[name], label) for name in self.arrays}
         for name in self.arrays:
             if form[name] in (torch.float64, torch.complex128) and arrays[name].dtype.itemsize < form[name].itemsize:
                 leaf = leaves[name]
@@ -284,38 +301,25 @@ class Batches:
                     )
         return arrays
 
-    def _require_same_private_data(self, batch: Any, label: str) -> None:
-        now = private_data_of(batch, names := self.private.named)
-        for path in now | self._private_data:
-            if path.rpartition(".")[2] in names and now.get(path) != self._private_data.get(path):
-                reason = f'The step names the attribute "{path}", which differs in {label} and {self.name}(0).'
-                remedy = "If the step needs it, make it an item of the batch. Otherwise leave it out, or rename it."
-                raise Crossing("\n".join([reason, *definition_of(self.function), remedy]))
 
-    def _array(self, name: str, leaf: Any, label: str) -> Any:
-        if isinstance(leaf, WideRows):
-            return DerivedRows(leaf, lambda span: np.asarray(leaf[span]).astype(leaf.dtype))
-        if isinstance(leaf, Rows):
-            return leaf
-        array = array_of(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)
-        narrow = array.astype(jax.dtypes.canonicalize_dtype(array.dtype), copy=False)
-        if narrow.dtype != array.dtype and array.dtype.kind in "iu" and (lost := array[narrow != array]).size:
-            raise BadInput(
-                f'{label} has the value {lost[0]} at "{name}", but batches hold integers of 32 bits. '
-                'Split it in two, or call jax.config.update("jax_enable_x64", True) in the job\'s file.'
-            )
-        return narrow
-
-    def assemble(self, convert: Callable[[str, Any], Any]) -> Any:
-        """Returns a batch of the user's form, with `convert(name, leaf of batch 0)` for each array."""
-
-        def converted(name: str, leaf: Any) -> Any:
-            result = convert(name, leaf) if name in self.arrays else leaf
-            for key, value in _attributes_of_tensor(leaf).items():
-                vars(result)[key] = Unsent(f"{name}.{key}", value)
-            return result
-
-        return map_leaves(converted, self.first, private=self.private.in_step)
+def _carried(name: str, leaf: Any, label: str) -> Any:
+    """Returns the array that the workers get for a leaf."""
+    if isinstance(leaf, WideRows):
+        return DerivedRows(leaf, lambda span: np.asarray(leaf[span]).astype(leaf.dtype))
+    if isinstance(leaf, Rows):
+        return leaf
+    if isinstance(leaf, torch.Tensor) and (leaf.layout != torch.strided or leaf.is_nested or leaf.is_quantized):
+        raise BadInput(f'{label} has a sparse, nested or quantized tensor at "{name}". Give a dense, padded one.')
+    if isinstance(leaf, np.ma.MaskedArray):
+        raise BadInput(f'{label} has a masked array at "{name}". Give its data and its mask as two arrays.')
+    array = array_of(leaf) if isinstance(leaf, torch.Tensor) else np.asarray(leaf)
+    narrow = array.astype(jax.dtypes.canonicalize_dtype(array.dtype), copy=False)
+    if narrow.dtype != array.dtype and array.dtype.kind in "iu" and (lost := array[narrow != array]).size:
+        raise BadInput(
+            f'{label} has the value {lost[0]} at "{name}", but batches hold integers of 32 bits. '
+            'Split it in two, or call jax.config.update("jax_enable_x64", True) in the job\'s file.'
+        )
+    return narrow
 
 
 Evaluations = Mapping[str, tuple[Callable[[Any, Any], Any], Batches]]
@@ -327,14 +331,7 @@ def shapes_of(arrays: Mapping[str, Any]) -> dict[str, tuple[int, ...]]:
     return {name: tuple(getattr(array, "shape", ())) for name, array in arrays.items() if name != NUMBER}
 
 
-def _attributes_of_tensor(leaf: Any) -> dict[str, Any]:
-    """Returns what the user has set on a tensor. Names that begin with `_` are left to PyTorch."""
-    attributes = vars(leaf) if isinstance(leaf, torch.Tensor) else {}
-    return {key: value for key, value in attributes.items() if not key.startswith("_") and value is not None}
-
-
 def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:
-    """Returns what the program depends on: each array's dtype and need of a gradient, and all else as it is."""
-    form = {name: dtype_in_step(leaf) if is_array(leaf) else leaf for name, leaf in leaves.items()}
-    form |= {name: Unsent for name, leaf in leaves.items() if isinstance(leaf, Unsent)}
+    """Returns each array's dtype, and its need of a gradient."""
+    form: dict[str, Any] = {name: dtype_in_step(leaf) for name, leaf in leaves.items() if is_array(leaf)}
     return form | {f"{name}.requires_grad": True for name, leaf in leaves.items() if requires_grad(leaf)}

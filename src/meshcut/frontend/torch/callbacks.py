@@ -25,19 +25,18 @@ def noticing_callbacks(
     note: Callable[[Any, Snapshot], object],
     note_data: Callable[[str, Any], object],
     on_users_call: Callable[[FrameType], object],
-    note_code: Callable[[CodeType], object],
     tracer_for: Callable[[FrameType, Any], Any],
 ) -> Iterator[None]:
     """Returns a context that calls `note` with each such function, and with a snapshot from before it has run.
 
     `note_data` gets whatever a function names in a package (registries.py), before that function runs.
-    `note_code` gets all model code that runs. `tracer_for` gets each frame of that and of PyTorch's layers, with a
-    debugger's trace function for it, and returns the one to use.
+    `tracer_for` gets each frame of model code and of PyTorch's layers, with a debugger's trace function for it, and
+    returns the one to use.
     """
     known, passed = {function.__code__ for function in reached.instances(FunctionType)}, dict[int, CodeType]()
 
     def on_call(frame: FrameType) -> None:
-        note_code(code := frame.f_code)
+        code = frame.f_code
         if is_users := is_users_file(code.co_filename):
             on_users_call(frame)
         if id(code) in passed or _is_importing(frame) or only_serves_output(frame):

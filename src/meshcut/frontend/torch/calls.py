@@ -5,8 +5,8 @@ It is recorded as `evaluate` is: in eval mode, without gradients, and with whate
 
 from collections import Counter
 from collections.abc import Callable, Hashable
-from contextlib import AbstractContextManager
-from functools import partial
+from contextlib import AbstractContextManager, suppress
+from functools import cache, partial
 from typing import Any
 
 import jax
@@ -16,14 +16,13 @@ import xxhash
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves, private_data_of
+from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves
 from meshcut.frontend.torch.dtypes import tensor_of, to_numpy
-from meshcut.frontend.torch.private_attributes import hidden
 from meshcut.frontend.torch.program import Program, evaluation_key
-from meshcut.frontend.torch.recorded import Phase, Recorded
+from meshcut.frontend.torch.recorded import Phase
 from meshcut.frontend.torch.recorded_run import RecordedRun
-from meshcut.frontend.torch.sentry import Sentry
-from meshcut.frontend.torch.strides import Strides
+from meshcut.frontend.torch.tape import Tape
+from meshcut.frontend.torch.unsent import hidden
 from meshcut.frontend.torch.wall import Wall
 from meshcut.garbage import without_garbage_collection
 from meshcut.job.calls import Arguments, Translated
@@ -39,26 +38,25 @@ class _Recording:
     def __init__(
         self, recorded_run: RecordedRun, phase: Phase, function: Callable[..., Any], arguments: Batches
     ) -> None:
-        returned = _Kinds()
+        returned = self._returned = _Kinds()
 
         def run(model: Any, given: Any) -> Any:
             result = function(model, *given[0], **given[1])
             returned.kinds = map_leaves(lambda _, leaf: _kind(leaf), result, private=hidden)
             return result
 
-        def record() -> Recorded:
-            with recorded_run.resumed(phase):
-                return recorded_run.recorder.evaluate(run, arguments, phase.moment)
-
         self.title = run.__name__ = getattr(function, "__name__", "the function")
-        self.function, self.number, self.recorded, self.kinds = function, phase.batches.number, record(), returned.kinds
-        roots = {name: recorded_run.roots()[name] for name in ("model", "os.environ")} | {"function": function}
-        self.sentry = Sentry(roots, lambda: record().is_like(self.recorded), clues=recorded_run.recorder.clues)
-        self.original = self
-        """The earliest recording that computes the same. That one is compiled already."""
+        with recorded_run.resumed(phase):
+            self.recorded = recorded_run.recorder.evaluate(run, arguments, phase.moment)
+        self.function, self.number, self.kinds = function, phase.batches.number, returned.kinds
+        self._tape = Tape(recorded_run, phase, arguments, self.recorded, run)
 
-    def is_like(self, other: "_Recording") -> bool:
-        return repr(self.kinds) == repr(other.kinds) and self.recorded.is_like(other.recorded)
+    def find_repeated(self, given: Any, candidates: list["_Recording"]) -> "_Recording | None":
+        """Runs the function's Python again, and returns the one among its recordings that it repeats."""
+        with suppress(BadInput):  # A new recording will say what is wrong.
+            again, kinds = self._tape.rerun(given), repr(self._returned.kinds)
+            return next((x for x in candidates if repr(x.kinds) == kinds and x._tape.is_repeated_by(again)), None)
+        return None
 
 
 class _Kinds:
@@ -80,29 +78,29 @@ class TorchDialect:
             return wall.recorded_run.variables.plain_values().shown()
 
     def batch(self, given: Any, step: int) -> dict[str, Any]:
-        (wall := self._wall()).require_unchanged()
-        return wall.recorded_run.phase_of(step).batches.flatten(given, "The batch") | wall.scheduled(step)
+        wall = self._wall()
+        arrays = wall.recorded_run.phase_of(step).batches.flatten(given, "The batch")
+        wall.confirm(given, step, "this batch")
+        return arrays | wall.scheduled(step)
 
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
         given, phase = Batches(lambda _: (args, kwargs), "arguments"), self._wall().recorded_run.after(step)
-        signature = repr((map_leaves(_describe, given.first), private_data_of(given.first)))
+        signature = repr(map_leaves(_describe, given.first))
         draw = self._next_draw(title, arrays := given(0), step)
-        recording = partial(self._recording, phase, given, (signature, phase))
+        recording = cache(partial(self._recording, phase, given, (signature, phase)))
         return Arguments((arrays, *draw), signature, lambda function: self._translate(recording(function)), recording)
 
     def _recording(self, phase: Phase, given: Batches, signature: Hashable, function: Callable[..., Any]) -> _Recording:
         """Returns a recording that stands for what the function would do now. It is a new one if it has to be."""
         with (wall := self._wall()).as_recorded():
-            for entry in self._recordings:
-                entry[1].sentry.clues.doubt()
-                if (entry[0], entry[1].function) == (signature, function) and not entry[1].sentry.find_stale():
-                    break
-            else:
-                entry = signature, _Recording(wall.recorded_run, phase, function, given)
-                alike = (each for _, each in self._recordings if each.function == function and each.is_like(entry[1]))
-                entry[1].original = next(alike, entry[1]).original
-        self._recordings = [entry, *(each for each in self._recordings if each is not entry)][:_MOST_RECORDINGS]
-        return entry[1].original
+            known = [each for key, each in self._recordings if (key, each.function) == (signature, function)]
+            found = known[0] if known else None
+            if found and not wall.is_pure:
+                found = found.find_repeated(given.first, known)
+            found = found or _Recording(wall.recorded_run, phase, function, given)
+        others = (entry for entry in self._recordings if entry[1] is not found)
+        self._recordings = [(signature, found), *others][:_MOST_RECORDINGS]
+        return found
 
     def _next_draw(self, title: str, arrays: dict[str, Any], step: int) -> tuple[np.uint32, np.uint32]:
         """Returns a call's stream of random numbers, and its place in that stream since the last step.
@@ -134,8 +132,7 @@ class TorchDialect:
 def _describe(_: str, leaf: Any) -> Any:
     """Returns what the recording depends on. Of an object that has no literal, that is its identity."""
     if isinstance(leaf, ARRAYS):
-        form = type(leaf) in (bool, int, float), tuple(getattr(leaf, "shape", ())), dtype_in_step(leaf)
-        return (*form, Strides.of(leaf)) if isinstance(leaf, torch.Tensor) and not leaf.is_contiguous() else form
+        return type(leaf) in (bool, int, float), tuple(getattr(leaf, "shape", ())), dtype_in_step(leaf)
     if isinstance(leaf, str | bytes | torch.dtype | None):
         return leaf
     raise BadInput(f"An argument holds a {type(leaf).__name__}. Give tensors and numbers, and close over the rest.")

@@ -27,7 +27,7 @@ from meshcut.errors import BadInput, DataFault
 from meshcut.frontend.torch import wide
 from meshcut.frontend.torch.batches import ARRAYS, WideRows, leaves_of, map_leaves, requires_grad
 from meshcut.frontend.torch.dtypes import array_of
-from meshcut.frontend.torch.private_attributes import Unsent, hidden
+from meshcut.frontend.torch.unsent import Unsent, hidden
 from meshcut.job.evaluation import SAME_SHAPES, Evaluation, Pass
 from meshcut.job.user_code import user_code
 

@@ -16,15 +16,7 @@ import numpy as np
 import torch
 
 from meshcut.frontend.torch import devices, kernels, private, wide
-from meshcut.frontend.torch.batches import (
-    Batches,
-    Evaluations,
-    dtype_in_step,
-    is_array,
-    leaves_of,
-    map_leaves,
-    requires_grad,
-)
+from meshcut.frontend.torch.batches import Batches, Evaluations, deliver, leaves_of
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
 from meshcut.frontend.torch.guarded_functions import Unpatched
 from meshcut.frontend.torch.overlay import Overlay
@@ -129,8 +121,9 @@ class _Loop:
                 tensor.data.copy_(value)  # Only then, because an expanded tensor cannot be written.
         if not evaluate:
             self._schedule_for(request.number)
-        batch = map_leaves(_as_in_step, batches.raw(request.number))
-        session.restart_generators(before := session.snapshot({"evaluation": evaluate}))
+        batch = deliver(batches.raw(request.number))
+        before = session.snapshot({"evaluation": evaluate})
+        session.restart_generators(before.instances(torch.Generator))
         self._cuda.reset()
         draws, same = Draws(True, request.number + 1), _SameDraws(self._ask, self._cuda)
         with devices.as_on_gpu(Unpatched()), draws.seeded(), self._cuda.standing_in(), same:
@@ -153,14 +146,6 @@ class _Loop:
     def _tensors(self, request: _Request) -> dict[str, torch.Tensor]:
         found = {leaf_name(path): tensor for path, tensor in self._session.snapshot().tensors.items()}
         return {name: tensor for name, tensor in found.items() if name in request.tensors}
-
-
-def _as_in_step(_: str, leaf: Any) -> Any:
-    """Makes a tensor of an array. Tensors and Python's numbers stay as they are."""
-    if isinstance(leaf, torch.Tensor) or type(leaf) in (bool, int, float) or not is_array(leaf):
-        return leaf
-    tensor = tensor_of(np.asarray(leaf)).to(dtype_in_step(leaf))
-    return tensor.requires_grad_().clone() if requires_grad(leaf) else tensor
 
 
 class _SameDraws(private.DispatchMode):

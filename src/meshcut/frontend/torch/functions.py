@@ -19,7 +19,6 @@ from meshcut.frontend.torch.dtypes import Array, tensor_of
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.attention import scaled_dot_product_attention
 from meshcut.frontend.torch.shared_memory import SharedMemory
-from meshcut.frontend.torch.strides import Reshapes
 from meshcut.frontend.torch.subscripts import subscript
 from meshcut.frontend.torch.tensors import TracedTensor, is_unknown_scalar
 
@@ -27,7 +26,6 @@ from meshcut.frontend.torch.tensors import TracedTensor, is_unknown_scalar
 class Knowledge(Protocol):
     foresee: Callable[[torch.Tensor], Any]
     memory: SharedMemory
-    reshapes: Reshapes
 
     def is_known(self, tensor: torch.Tensor) -> bool: ...
 

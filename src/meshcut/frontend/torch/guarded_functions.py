@@ -12,12 +12,16 @@ from jax.extend import source_info_util
 from torch import is_autocast_enabled
 from torch.overrides import handle_torch_function
 
-from meshcut.frontend.torch import private, refusals, strides
+from meshcut.frontend.torch import private, refusals
 from meshcut.frontend.torch.devices import OnCpu
 from meshcut.frontend.torch.dtypes import tensor_of
 from meshcut.frontend.torch.functions import Functions
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.own_code import is_users_file
+
+_QUESTIONS = {getattr(torch.Tensor, name).__get__ for name in "shape dtype ndim grad is_sparse requires_grad".split()}  # noqa: SIM905
+_QUESTIONS |= {torch.Tensor.size, torch.Tensor.dim, torch.Tensor.numel, torch.is_complex, torch.is_floating_point}
+"""These are over half of a step's calls, and no mode has anything to add to their answers."""
 
 
 class Unpatched(OnCpu):
@@ -27,6 +31,8 @@ class Unpatched(OnCpu):
     """
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if function in _QUESTIONS:
+            return function(*args, **kwargs or {})
         if type(function) is FunctionType and is_users_file(function.__code__.co_filename):
             frame = sys._getframe(1)
             if frame.f_code is handle_torch_function.__code__ and not is_users_file(
@@ -51,9 +57,7 @@ class GuardedFunctions(Unpatched, Functions):
         sets_data = name == "__set__" and function == torch.Tensor.data.__set__  # type: ignore[attr-defined]
         if sets_data and isinstance(args[1], TracedTensor) and not isinstance(args[0], TracedTensor) and args[0].is_cpu:
             args = args[0], self._as_real(*args)
-        result = super().call(function, name, args, kwargs)
-        strides.note_call(name, args, kwargs, result, self._knowledge.reshapes)
-        return result
+        return super().call(function, name, args, kwargs)
 
     def _as_real(self, old: torch.Tensor, new: torch.Tensor) -> torch.Tensor:
         """Allows what `Module.to` does to a model that was made outside `make`: a move, or a cast."""

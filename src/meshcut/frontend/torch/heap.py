@@ -10,7 +10,7 @@ import enum
 import math
 import pathlib
 import types
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -144,7 +144,7 @@ class Snapshot:
     """The Python state that can be reached from some roots, at one moment.
 
     `names` gives some tensors their paths, by `id`. `identify` returns what must stay the same about a tensor.
-    What a container of over `most_items` holds is not looked into, and the `unseen` places seem to hold nothing.
+    What a container of over `most_items` holds is not looked into.
     """
 
     def __init__(
@@ -153,16 +153,12 @@ class Snapshot:
         names: Mapping[int, str] = types.MappingProxyType({}),
         identify: Callable[[torch.Tensor, str], Any] = lambda tensor, path: None,
         most_items: float = math.inf,
-        unseen: Iterable[Place] = (),
     ) -> None:
         self.tensors: dict[str, torch.Tensor] = {}
         self.numbers: dict[str, Place] = {}
         """The places that hold a number which is known only when the step runs."""
         self._names, self._identify, self._most_items = names, identify, most_items
         self._by_path: dict[str, _Object] = {}
-        self._unseen: dict[int, set[Any]] = {}
-        for place in unseen:
-            self._unseen.setdefault(id(place.group.owner.thing), set()).add(place.key)
         self._paths = dict(names)
         self._members: list[_Group] = []
         self._walk = Walk(self._look_into, nearest_first=True)
@@ -210,8 +206,6 @@ class Snapshot:
     def _look_into(self, _: Walk, visit: Visit) -> _Object:
         found: _Object = visit.found
         for holder in holders_of(found.thing):
-            if keys := self._unseen.get(id(found.thing)):
-                holder = holder.blind_to(keys)
             contents = holder.read()
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
             if len(contents) > self._most_items:
@@ -244,13 +238,15 @@ class Snapshot:
         """Returns the objects of a class that were reached."""
         return [each.thing for each in self._by_path.values() if issubclass(type(each.thing), kind)]
 
-    def by_path(self) -> Iterator[tuple[str, Any]]:
-        """Yields each object that was reached, after its path."""
-        return ((path, found.thing) for path, found in self._by_path.items())
-
     def groups(self) -> Iterator[_Group]:
         """Yields every group of places."""
         return (group for found in self._by_path.values() for group in found.groups)
+
+    def groups_with(self, later: "Snapshot") -> Iterator[tuple[_Group, _Group]]:
+        """Yields each group of places that a later snapshot has too, with that one's."""
+        for path, old in self._by_path.items():
+            if (new := later._by_path.get(path)) and new.thing is old.thing:
+                yield from zip(old.groups, new.groups, strict=False)
 
     def places_of(self, thing: Any) -> list[Place]:
         """Returns the variables through which an object is reached: those that hold it, or a tuple of it, and so on."""
@@ -331,14 +327,6 @@ class Snapshot:
                     Place("", group, key).put(substitutes[id(value)])
             if group.holder.write and not substitutes.keys().isdisjoint(map(id, group.contents)):
                 group.holder.write({substitutes.get(id(key), key): value for key, value in group.holder.read().items()})
-
-    def reassigned(self) -> Iterator[Place]:
-        """Yields the variables that no longer hold what they did."""
-        with private.without_function_modes():
-            changed = [(group, group.holder.read()) for group in self.changed_groups()]
-        for group, now in changed:
-            keys = (key for key, value in group.contents.items() if not is_same(value, now.get(key, _Group)))
-            yield from (place for key in keys if _is_atom(key) and (place := group.place(key)).is_variable)
 
     def changed_groups(self) -> Iterator[_Group]:
         """Yields the groups that no longer hold what they did, and that can be written."""

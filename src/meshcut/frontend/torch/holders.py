@@ -23,7 +23,7 @@ import warnings
 import weakref
 from collections.abc import Callable, Collection, Iterator, MutableMapping, Set
 from concurrent import futures
-from dataclasses import dataclass, is_dataclass, replace
+from dataclasses import dataclass, is_dataclass
 from typing import Any, cast
 
 import numpy as np
@@ -37,7 +37,6 @@ from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import cells_of, closure_of, delegates_of, names_in, nested_code, slots_of
 from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_users_function
 
-BLANK = "not looked at"
 _BETWEEN_THREADS = (queue.Queue, queue.SimpleQueue, threading.Event, futures.Executor, futures.Future)
 """Other threads change these, so they can be neither compared nor put back."""
 _OUTPUTS = (logging.Logger, logging.Handler, threading.Thread)
@@ -82,21 +81,6 @@ class Holder:
     """Whether the places hold a function's remembered results. `write` then forgets them all."""
     live: Any = None
     """The dict or the list that has the places, if that is faster to compare than to read."""
-
-    def blind_to(self, keys: Set[Any]) -> "Holder":
-        """Returns the same places, with a blank for whatever some of them hold."""
-        if not (write := self.write) or self.is_copy:
-            return self
-
-        def write_seen(contents: dict[Any, Any]) -> None:
-            held = self.read()
-            write({key: held.get(key) if value is BLANK else value for key, value in contents.items()})
-
-        def read() -> dict[Any, Any]:
-            contents = self.read()
-            return contents | dict.fromkeys(contents.keys() & keys, BLANK)
-
-        return replace(self, read=read, write=write_seen, live=None)
 
 
 def holders_of(thing: Any) -> Iterator[Holder]:
@@ -393,15 +377,21 @@ def _fixed(contents: dict[Any, Any]) -> Holder:
 
 
 def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection[Any] | None = None) -> Holder:
+    kind: Any = next((x for x in (collections.OrderedDict, dict) if isinstance(mapping, x)), type(mapping))
+
+    def read() -> dict[Any, Any]:
+        return dict(kind.items(mapping))  # A subclass's own methods might fill a lazy table.
+
     def write(contents: dict[Any, Any]) -> None:
-        for key in set(mapping) - contents.keys():
+        held = read()
+        for key in held.keys() - contents.keys():
             del mapping[key]
         for key, value in contents.items():
-            if key not in mapping or mapping[key] is not value:
+            if key not in held or held[key] is not value:
                 mapping[key] = value
 
     live = mapping if type(mapping) in (dict, collections.OrderedDict, collections.defaultdict) else None
-    return Holder(label, lambda: dict(mapping.items()), write, followed, live=live)
+    return Holder(label, read, write, followed, live=live)
 
 
 def _globals(variables: dict[str, Any], names: list[str]) -> Holder:

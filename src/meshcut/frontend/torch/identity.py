@@ -84,19 +84,13 @@ def _tests_in(code: CodeType) -> _Tests:
     if not (is_users or asks_type or (has_literal and dis.opmap["IS_OP"] in code.co_code[::2])):
         return {}
     steps = [each for each in dis.get_instructions(code) if each.opname not in ("EXTENDED_ARG", "PRECALL")]
-    tests, starts, operators = _Tests(), set[_Position](), set[_Position]()
+    tests, starts = _Tests(), set[_Position]()
     for at, step in enumerate(steps):
         start = (step.positions.lineno, step.positions.col_offset) if step.positions else (None, None)
         if step.opname == "IS_OP":
             last = steps[at - 1]
             is_literal = last.opname == "LOAD_CONST"
             if (is_literal and type(last.argval) is bool) or (is_users and not (is_literal and last.argval is None)):
-                tests[step.offset] = _identity_test(steps[:at]), _borrowed(steps[:at])
-        elif is_users and step.opcode in dis.hasname and step.argval in ("is_", "is_not"):
-            operators.add(start)
-        elif step.opname == "CALL" and start in operators:
-            operators.remove(start)
-            if step.arg == 2:
                 tests[step.offset] = _identity_test(steps[:at]), _borrowed(steps[:at])
         elif step.opname == "LOAD_GLOBAL" and step.argval == "type":
             starts.add(start)

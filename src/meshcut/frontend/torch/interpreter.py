@@ -39,6 +39,11 @@ class _Kind(Enum):
     COMPOSITE = auto()
 
 
+def computes(op: private.Operator) -> bool:
+    """Tells whether an operator makes or writes elements."""
+    return _kind(op) is _Kind.COMPUTES
+
+
 @cache
 def _kind(op: private.Operator) -> _Kind:
     if not isinstance(op, private.Operator):

@@ -56,6 +56,10 @@ def job(
     evaluations: Mapping[str, Evaluation] | None = None,
     tokenizer: Any = None,
     batch_rules: Mapping[str, PartitionSpec] | None = None,
+    # It saves running the step's Python for each batch and each call, which takes about 7 ms a layer. It is off since
+    # a variable that changes would then be ignored, as under `jax.jit`. Turn it on for steps that are shorter than
+    # that, or under `meshcut.open`, once the job has run without it (journal/pytorch-tape.md).
+    pure: bool = False,
     **options: Any,
 ) -> Job:
     """Returns a job that means the same as this loop, on any mesh, but for the bits of its random numbers:
@@ -63,7 +67,7 @@ def job(
         model, optimizer = make()
         scheduler = schedule(optimizer)
         for n in range(steps):
-            metrics = step(model, optimizer, batch(n))
+            metrics = step(model, optimizer, meshcut.torch.deliver(batch(n)))
             scheduler.step()
 
     Args:
@@ -79,6 +83,8 @@ def job(
         evaluations: Evaluations over whole data sets, by name. Their functions are like `evaluate`.
         tokenizer: What an export includes, in place of the tokenizer that was published with the model.
         batch_rules: Shardings for the batch's leaves, as in `meshcut.Job`.
+        pure: Declares that nothing but the state and the batch's arrays and numbers changes what the step, the
+            evaluations and called functions compute. Only the first batches are then checked.
         options: Other fields of `meshcut.Job`, such as `state_rules` and `memory_per_device`.
     """
     for name, function in (("make", make), ("step", step), ("schedule", schedule), ("evaluate", evaluate)):
@@ -93,7 +99,8 @@ def job(
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
-    it = _Translation(Code(make, step, schedule, evaluate), Preprocessing(tokenizer, {"code": (make, step, batch)}))
+    preprocessing = Preprocessing(tokenizer, {"code": (make, step, batch)})
+    it = _Translation(Code(make, step, schedule, evaluate), preprocessing, pure)
     if evaluate and eval_batches:
         it.evaluations["evaluate"] = evaluate, eval_batches
     sets = {name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()}
@@ -108,7 +115,7 @@ def job(
             batch=Through(make_batch, it.batch),
             step=lambda state, batch: program().step(state, batch),
             evaluate=(lambda state, batch: program().evaluate("evaluate", state, batch)) if evaluate else None,
-            eval_batch=(lambda steps: it.wall.batch(eval_batches, steps)) if eval_batches else None,
+            eval_batch=(lambda steps: it.wall.evaluation_batch([eval_batches], steps, steps)) if eval_batches else None,
             evaluations={name: with_program(program) for name, with_program in sets.items()},
             batch_rules=batch_rules or {},
             original=original,
@@ -117,6 +124,7 @@ def job(
             for_shapes=for_shapes,
             prepare_batches=it.prepare_batches,
             read_data=it.read_data,
+            confirm_step=lambda step: it.wall.confirm_step(step),
             seeds=lambda: it.wall.recorded_run.seeds,
             **{"decode": getattr(tokenizer, "decode", None), **options},
         )
@@ -139,9 +147,9 @@ class _OfProgram(Evaluation):
 class _Translation:
     """Records the user's code when it is first needed."""
 
-    def __init__(self, code: Code, tokenizer: Preprocessing) -> None:
+    def __init__(self, code: Code, tokenizer: Preprocessing, is_pure: bool) -> None:
         self.code, self._tokenizer, self._seeds = code, tokenizer, SeedsOfJob()
-        self.shapes: list[Batches] = []
+        self._is_pure, self.shapes = is_pure, list[Batches]()
         """The batch function, once for each of its shapes."""
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
         self._programs: dict[tuple[int, tuple[str, ...]], Program] = {}
@@ -170,7 +178,7 @@ class _Translation:
                 return program().evaluate(name + LAST_BATCH * (shapes_of(batch) != first.shapes), state, batch)
 
             def batch(number: int) -> Any:
-                return self.wall.batch(first, number, steps=1)
+                return self.wall.evaluation_batch([first, last], number, steps=1)
 
             return _OfProgram(evaluate, batch, given=lambda: self.read_data(given_pass))
 
@@ -208,7 +216,8 @@ class _Translation:
     def wall(self) -> Wall:
         """What the host's code runs behind. It has to know the step, so a batch loader records that too."""
         with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
-            return Wall(RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make()))
+            recorded_run = RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make())
+            return Wall(recorded_run, self.evaluations, self._is_pure)
 
     def prepare_batches(self) -> None:
         _ = self.wall
@@ -217,7 +226,7 @@ class _Translation:
         return self.wall.as_batch(self.shapes[0], 0, read)
 
     def batch(self, step: int) -> dict[str, Any]:
-        return self.wall.scheduled(step) | self.wall.batch(self.wall.recorded_run.phase_of(step).batches, step)
+        return self.wall.batch(step)
 
     def model_folder(self) -> ModelFolder:
         return describe_folder(self.wall, self.program(0), self._tokenizer)

@@ -142,16 +142,12 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
 
 def settings() -> tuple[Hashable, ...]:
     """Returns those of PyTorch's settings that a kernel may depend on."""
-    return torch.get_default_dtype(), torch.backends.cuda.matmul.fp32_precision, _convolution_precision()
-
-
-def _convolution_precision() -> str:
-    return str(torch.backends.cudnn.conv.fp32_precision)  # type: ignore[attr-defined]
+    return torch.get_default_dtype(), *private.float32_precisions()
 
 
 def _precision(op: private.Operator, operands: Sequence[torch.Tensor]) -> AbstractContextManager[Any]:
     """On a GPU, JAX multiplies float32 in TF32. PyTorch does so only for convolutions, and where it is asked to."""
-    asked = _convolution_precision() if "convolution" in op.name() else torch.backends.cuda.matmul.fp32_precision
+    asked = private.float32_precisions()["convolution" in op.name()]
     is_full = asked != "tf32" and any(x.dtype in (torch.float32, torch.complex64) for x in operands[:1])
     return jax.default_matmul_precision("highest") if is_full else nullcontext()
 

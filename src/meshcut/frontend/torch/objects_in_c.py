@@ -1,14 +1,13 @@
 """Reads the state of an object in C that has no attributes to look into. Most show it to pickle."""
 
 import contextlib
-import ctypes
 import io
 import pickle
 import sys
 import warnings
 from collections.abc import Callable
 from functools import cache
-from types import BuiltinFunctionType, MethodDescriptorType
+from types import MethodDescriptorType
 from typing import Any
 
 from meshcut.own_code import FRAMEWORKS
@@ -18,8 +17,7 @@ UNKNOWN = "a state that cannot be read"
 _MOST_BYTES = 1 << 16
 _TRUSTED = FRAMEWORKS | {"builtins", "types", "typing", "weakref", "re", "_abc", "_contextvars", "_struct", "_csv"}
 _TRUSTED |= {"_thread", "_multiprocessing", "tokenizers", "tiktoken", "safetensors", "pydantic_core", "pyarrow"}
-"""The objects of these packages change in no way that a result depends on, or else clues.py watches them."""
-_OF_CTYPES = (ctypes.CDLL, *ctypes.CFUNCTYPE(None).__bases__)
+"""The objects of these packages change in no way that a result depends on, or else the tape shows it."""
 _too_large: set[type] = set()
 
 
@@ -37,27 +35,6 @@ def may_change_unseen(kind: Any) -> bool:
     is_value = kind.__hash__ not in (None, object.__hash__)
     is_trusted = str(kind.__module__).partition(".")[0] in _TRUSTED
     return any(name[0] != "_" for name in names) and not (is_trusted or is_value or names & {"__call__", "__get__"})
-
-
-def is_compiled(thing: Any) -> bool:
-    """Tells whether this is a library's compiled function, which may read and set variables that nothing shows."""
-    if issubclass(kind := type(thing), _OF_CTYPES) or kind.__module__ == "_cffi_backend":
-        return True
-    is_function = kind is BuiltinFunctionType or kind.__name__ in ("cython_function_or_method", "nb_func")
-    package = str((is_function and thing.__module__) or "builtins").partition(".")[0]
-    return package not in _TRUSTED and package not in sys.stdlib_module_names
-
-
-def is_tokenizer(thing: Any) -> bool:
-    """Tells whether this is the object in Rust behind one of Hugging Face's tokenizers."""
-    return type(thing) is getattr(sys.modules.get("tokenizers"), "Tokenizer", None)
-
-
-def settings_of_tokenizer(tokenizer: Any) -> str:
-    """Describes all of one but its vocabulary, of which it takes the size. Its pickle would have megabytes."""
-    names = "padding", "truncation", "encode_special_tokens", "normalizer", "pre_tokenizer", "post_processor", "decoder"
-    sizes = tokenizer.get_vocab_size(with_added_tokens=False), len(tokenizer.get_added_tokens_decoder())
-    return " ".join(map(str, [*sizes, getattr(tokenizer.model, "dropout", 0), *(getattr(tokenizer, x) for x in names)]))
 
 
 def state_in_c(thing: Any) -> bytes | str | None:

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,7 +11,7 @@ import torch
 from meshcut.frontend.torch import private, tensors, values
 from meshcut.frontend.torch.dtypes import array_of
 from meshcut.frontend.torch.heap import Change, Place, Snapshot, is_same, is_unchanged
-from meshcut.frontend.torch.holders import BLANK, Holder
+from meshcut.frontend.torch.holders import Holder
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.views import Geometry
@@ -24,6 +25,10 @@ class _Entry(NamedTuple):
     contents: dict[Any, Any]
     is_whole: bool
     """Whether these are all the holder's places, as they must be where an item's key is its position."""
+
+    def as_now(self) -> "_Entry":
+        held = self.holder.read()
+        return self._replace(contents=held if self.is_whole else {key: held.get(key, ABSENT) for key in self.contents})
 
     def swapped(self) -> "_Entry":
         """Writes the contents, and returns the entry that undoes that."""
@@ -56,6 +61,29 @@ class Overlay:
                     contents = old if holder.is_sequence else {key: old.get(key, ABSENT) for key in keys}
                     overlay._entries.append(_Entry(holder, contents, holder.is_sequence))
         return overlay
+
+    @staticmethod
+    def renewed(earlier: Snapshot, later: Snapshot) -> "Overlay":
+        """Returns what a snapshot has for the places that hold another object than before, however like the old one."""
+        overlay = Overlay()
+        for old, new in earlier.groups_with(later):
+            holder, was, now = new.holder, old.contents, new.contents
+            if holder.write and not (holder.is_copy or new.is_in_cache or is_unchanged(was, now)):
+                keys = [key for key in now if not is_same(was.get(key, ABSENT), now[key])]
+                contents = now if holder.is_sequence else {key: now[key] for key in keys}
+                overlay._entries.append(_Entry(holder, contents, holder.is_sequence))
+        return overlay
+
+    def as_now(self) -> "Overlay":
+        """Returns an overlay with what the same places hold now."""
+        overlay = Overlay()
+        with private.without_function_modes():
+            overlay._entries = [entry.as_now() for entry in self._entries]
+        return overlay
+
+    def holders(self) -> list[Holder]:
+        """Returns the places as roots for a snapshot."""
+        return [replace(each.holder, followed=None if each.is_whole else {*each.contents}) for each in self._entries]
 
     def apply(self) -> "Overlay":
         """Writes the contents, and returns the overlay that undoes that."""
@@ -131,7 +159,7 @@ def wired(places: Iterable[Place], alarm: Alarm) -> Iterator[list[str]]:
     assigned: list[str] = []
     for place in places:
         real = place.group.holder.read().get(place.key, ABSENT)
-        if real is not ABSENT and real is not BLANK and type(real) is not Tripwire:
+        if real is not ABSENT and type(real) is not Tripwire:
             place.put(wire := Tripwire(alarm, place.path, real))
             wires.append((place, real, wire))
     try:
@@ -154,6 +182,12 @@ class TensorStates:
     def written(self) -> list[torch.Tensor]:
         """Returns the tensors that have other elements now."""
         return [each.tensor for each in self._states if tensors.contents_of(each.tensor) is not each.contents]
+
+    def restore_elements(self) -> None:
+        """Gives the tensors their elements again, and leaves it to each whether it requires a gradient."""
+        with private.without_function_modes():
+            for state in self._states:
+                state.restore_elements()
 
     @contextlib.contextmanager
     def shown(self) -> Iterator[None]:
@@ -181,10 +215,13 @@ class _TensorState(NamedTuple):
             return _TensorState(tensor, tensor.data, tensors.contents_of(tensor), tensor.requires_grad)
 
     def restore(self) -> None:
-        tensor, data = self.tensor, self.data
         with private.without_function_modes():
-            if tensor.untyped_storage() is not data.untyped_storage() or Geometry.of(tensor) != Geometry.of(data):
-                tensor.data = data
-            tensors.attach(tensor, self.contents)
-            if tensor.requires_grad != self.requires_grad and tensor.is_leaf:
-                tensor.requires_grad_(self.requires_grad)
+            self.restore_elements()
+            if self.tensor.requires_grad != self.requires_grad and self.tensor.is_leaf:
+                self.tensor.requires_grad_(self.requires_grad)
+
+    def restore_elements(self) -> None:
+        tensor, data = self.tensor, self.data
+        if tensor.untyped_storage() is not data.untyped_storage() or Geometry.of(tensor) != Geometry.of(data):
+            tensor.data = data
+        tensors.attach(tensor, self.contents)

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from meshcut.own_code import loaded_namespaces
 
@@ -26,6 +26,37 @@ def replaced(
         yield
     finally:
         swap({id(substitute): original for original, substitute in substitutes.items()})
+
+
+class Site(NamedTuple):
+    """A global that holds an original."""
+
+    variables: dict[str, Any]
+    name: str
+    original: Any
+    substitute: Any
+
+
+def sites_of(substitutes: Mapping[Any, Any], namespaces: Sequence[dict[str, Any]]) -> list[Site]:
+    """Returns where `replaced` would put each substitute now."""
+    by_id, sites = {id(original): substitute for original, substitute in substitutes.items()}, []
+    for variables in (*loaded_namespaces().values(), *namespaces):
+        if not by_id.keys().isdisjoint(map(id, list(variables.values()))):
+            sites += [Site(variables, name, x, by_id[id(x)]) for name, x in variables.items() if id(x) in by_id]
+    return sites
+
+
+@contextlib.contextmanager
+def replaced_at(sites: Sequence[Site]) -> Iterator[None]:
+    """Does what `replaced` does without searching, for those globals that still hold their originals."""
+    sites = [each for each in sites if each.variables.get(each.name) is each.original]
+    for each in sites:
+        each.variables[each.name] = each.substitute
+    try:
+        yield
+    finally:
+        for each in sites:
+            each.variables[each.name] = each.original
 
 
 def stand_in(kind: type, create: Callable[..., Any], **methods: Callable[..., Any]) -> Any:

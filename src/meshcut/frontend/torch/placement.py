@@ -3,7 +3,6 @@
 Every tensor is really on the CPU, and says so. The mark is on its storage, and passes from operands to results.
 """
 
-import contextlib
 import re
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -23,6 +22,7 @@ _names_of_the_host = {id("cpu"): "cpu"}
 """The copies of this word that no tensor's device has given. Python interns it wherever code spells it out."""
 _TEXT_OF_A_DEVICE = re.compile(r"\.device\.type\b|str\(.*\.device\)|\.device}")
 _MOVES = ("to", "cpu", "type", "type_as", "as_tensor", "asarray")
+_NAME_A_DEVICE = frozenset({*_MOVES, "_parse_to", "device"})
 _is_any_marked = False
 """Until one is, no call needs to be looked into."""
 _running: list[tuple[torch.device | None, Any, dict[str, Any]]] = []
@@ -101,6 +101,8 @@ def _destination(name: str, args: Any, kwargs: dict[str, Any]) -> torch.device |
     if name == "type":
         kind = _name_of_type(args[1]) if args[1:] else ""
         return MESH if ".cuda." in kind else _HOST if kind.endswith("Tensor") and type(args[1]) is not str else None
+    if name not in _NAME_A_DEVICE and "device" not in kwargs:
+        return None
     others = args if name in ("_parse_to", "device") else args[1:] if name in _MOVES else ()
     for device in (kwargs.get("device"), *others[:1]):
         if isinstance(device, torch.Tensor):
@@ -132,9 +134,11 @@ def _storages(items: Sequence[Any]) -> dict[int, Any]:
     found: dict[int, Any] = {}
     for item in items:
         if isinstance(item, torch.Tensor):
-            with contextlib.suppress(NotImplementedError):  # Sparse tensors, and those of torch.func, have none.
+            try:
                 storage = item.untyped_storage()
-                found[id(storage)] = storage
+            except NotImplementedError:  # Sparse tensors, and those of torch.func, have none.
+                continue
+            found[id(storage)] = storage
         elif isinstance(item, list | tuple):
             found |= _storages(item)
     return found

@@ -38,6 +38,7 @@ leaves: Callable[[Any], list[Any]] = _pytree.tree_leaves
 without_modes: Callable[[], AbstractContextManager[Any]] = _disable_current_modes
 without_python_dispatch: Callable[[], AbstractContextManager[Any]] = torch._C._DisableTorchDispatch
 without_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C.DisableTorchFunction
+with_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C._EnableTorchFunction
 count_dispatch_modes: Callable[[], int] = torch._C._len_torch_dispatch_stack
 no_torch_function: Any = torch._C._disabled_torch_function_impl
 assert_in_step: Callable[[torch.Tensor, str], None] = torch._assert_async
@@ -228,10 +229,10 @@ def keeping_seeds_queued_for_cuda() -> AbstractContextManager[Any]:
     return mock.patch.dict(vars(torch.cuda._lazy_seed_tracker))
 
 
+def float32_precisions() -> tuple[str, str]:
+    """Returns those of matmuls and of convolutions on a GPU, ten times as fast as `torch.backends` does."""
+    return torch._C._get_fp32_precision_getter("cuda", "matmul"), torch._C._get_fp32_precision_getter("cuda", "conv")
+
+
 def state_after_seeding(seed: int) -> torch.Tensor:
     return torch._C.Generator().manual_seed(seed).get_state()
-
-
-def identity_of(generator: torch.Generator) -> int:
-    """Returns a number that stands for a generator. An operator gets another Python object for it."""
-    return int(generator._cdata)  # type: ignore[attr-defined]

@@ -21,6 +21,15 @@ class Inputs(dict[tuple[str, str, tuple[int, ...], Any], Value]):
         return self.setdefault(key, placeholder(*key[2:]))
 
 
+class Footprint(NamedTuple):
+    """The variables around a recording, for running its code again (tape.py)."""
+
+    reached: Snapshot
+    """All that the code could reach when it began."""
+    assigned: Overlay
+    """The places that each call assigns to."""
+
+
 @dataclass
 class Recorded:
     """What one call of the user's code computes."""
@@ -32,10 +41,8 @@ class Recorded:
     prints: list[Print] = field(default_factory=list)
     forks: dict[int, Value] = field(default_factory=dict)
     """Whether `GradScaler` skips, for each of its calls after which Python would then differ (skipped_steps.py)."""
-    writes: dict[str, Value] = field(default_factory=dict)
-    """What a step leaves in the tensors of its batch that it writes to."""
-    keeps: set[str] = field(default_factory=set)
-    """The tensors of its batch that a step puts in the state."""
+    footprint: Footprint | None = None
+    """A later step and an evaluation have one."""
 
     @property
     def values(self) -> list[Value]:
@@ -57,7 +64,14 @@ class Moment(NamedTuple):
     constants: dict[str, Value]
     latest: Recorded
     counters: Counters
+    fixed: dict[str, torch.Tensor]
+    """The tensors that hold the `constants`."""
     has_gradients: bool
+
+    @property
+    def leaves(self) -> dict[str, torch.Tensor]:
+        """The tensors of the state, and those that are left out of it as constants."""
+        return self.slots | self.fixed
 
 
 @dataclass(eq=False)

@@ -6,7 +6,7 @@ host's code can run among them (wall.py), and so that more can be recorded.
 
 import contextlib
 import copy
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -20,7 +20,7 @@ from meshcut.data.sources import unrecorded
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.torch.batches import Batches, Evaluations, leaves_of
 from meshcut.frontend.torch.branches import GUARD
-from meshcut.frontend.torch.heap import Place, Snapshot
+from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.overlay import Overlay, wired
 from meshcut.frontend.torch.placement import note_names_of_the_host
 from meshcut.frontend.torch.recorded import Phase, Recorded
@@ -76,7 +76,7 @@ class RecordedRun:
                 rewinding.restore()
             if not (is_done := is_done and self._follow_skipped_steps()):
                 rewinding.rewind()
-        self.memory, self.is_reseeded = self._replay.memory, self._replay.is_reseeded
+        self.memory = self._replay.memory
         with self.variables.shown():
             self._name_results()
             self._require_deaf_to_evaluations()
@@ -277,7 +277,7 @@ class RecordedRun:
     def roots(self) -> dict[str, Any]:
         """Returns all that the step and the evaluations start from."""
         functions = {name: function for name, (function, _) in self._evaluations.items()}
-        return self.recorder.session.roots() | functions | {"os.environ": self.recorder.seal.environment}
+        return self.recorder.session.roots() | functions
 
     def phase_of(self, number: int) -> Phase:
         """Returns the recordings for the shapes of a batch."""
@@ -292,22 +292,6 @@ class RecordedRun:
         """Returns a context in which the recorder can go on from a phase's moment. `variables` must be shown."""
         with jax.core.eval_context(), without_garbage_collection(), phase.variables.shown(), self._replay:
             yield
-
-    def repeats(self, on_reset: Callable[[Iterator[Place]], object]) -> bool:
-        """Records each later step and each evaluation again, and tells whether all are as they were.
-
-        `on_reset` gets the variables in which a step has overwritten what other code had put there.
-        """
-        for phase in self.steady:
-            with self.resumed(phase):
-                with self.recorder.at(phase.moment) as before:
-                    if not self.recorder.step(phase.batches).is_like(phase.step):
-                        return False
-                    on_reset(before.reassigned())
-                for name, each in self._evaluations.items():
-                    if not self.recorder.evaluate(*each, phase.moment).is_like(phase.evaluated[name]):
-                        return False
-        return True
 
 
 def _refusal(reason: str, one: Recorded, other: Recorded) -> BadInput:

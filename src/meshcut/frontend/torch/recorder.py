@@ -20,31 +20,31 @@ import numpy as np
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import changes, identity, private, refusals, strides, tensors, values
+from meshcut.frontend.torch import changes, identity, private, refusals, tensors, values
 from meshcut.frontend.torch.adoption import adopt
 from meshcut.frontend.torch.batch_layout import BatchLayout
-from meshcut.frontend.torch.batches import Batches, dtype_in_step, leaves_of, requires_grad
+from meshcut.frontend.torch.batches import Batches, assemble, dtype_in_step, leaves_of, with_gradient_of
 from meshcut.frontend.torch.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.callbacks import noticing_callbacks
-from meshcut.frontend.torch.clues import Clue
 from meshcut.frontend.torch.dtypes import to_numpy, to_torch
 from meshcut.frontend.torch.first_step import Merge
 from meshcut.frontend.torch.heap import Change, Place, Snapshot
 from meshcut.frontend.torch.loading import loading_lazily
 from meshcut.frontend.torch.loss_scaling import Scaling
+from meshcut.frontend.torch.memo import Memo
 from meshcut.frontend.torch.numbers import Number
-from meshcut.frontend.torch.overlay import TensorStates, wired
+from meshcut.frontend.torch.overlay import Overlay, TensorStates, wired
 from meshcut.frontend.torch.prints import recording_prints
-from meshcut.frontend.torch.recorded import Inputs, Moment, Recorded
+from meshcut.frontend.torch.recorded import Footprint, Inputs, Moment, Recorded
 from meshcut.frontend.torch.recordings import Numbering, calls_behind
 from meshcut.frontend.torch.replay import Replay
-from meshcut.frontend.torch.scalars import Setting, as_number, tracing_python_math
+from meshcut.frontend.torch.scalars import PythonMath, Setting, as_number
 from meshcut.frontend.torch.schedule import Schedule, apply_settings, settings_of
 from meshcut.frontend.torch.seal import Seal
 from meshcut.frontend.torch.session import Code, Session, changes_between, leaf_name, storage_id
 from meshcut.frontend.torch.shared_memory import has_bytes, local_variables
 from meshcut.frontend.torch.tensors import TracedTensor
-from meshcut.frontend.torch.tripwires import Alarm
+from meshcut.frontend.torch.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.values import Call, Routine, Value
 from meshcut.frontend.torch.views import Geometry
 from meshcut.own_code import is_users_file
@@ -82,7 +82,7 @@ class Recorder:
 
     def __init__(self, code: Code, replay: Replay, changing: Changing) -> None:
         self._replay, self._changing, self._numbering = replay, changing, Numbering()
-        self.inputs, self._layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay, self._add_data)
+        self.inputs, self._layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay)
         assert replay.key
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
@@ -92,17 +92,14 @@ class Recorder:
         self.schedule = self._start_schedule()
         self.before_callbacks: list[Snapshot] = []
         """For each of the session's callbacks, what it reached before it first ran."""
-        self.clues: dict[str, Clue] = {}
-        """What cannot be among the session's registries, as the latest recording to use each has first met it."""
-        self._met: dict[str, Clue] = {}
         self.noted: list[Place] = []
         """The variables in which an evaluation would leave one of its results."""
         self.varying: list[Place] = []
         """The flags and texts that depend on whether a step was skipped."""
         self._constants: dict[str, Value] = {}
         self._slots: dict[str, torch.Tensor] = {}
+        self._fixed: dict[str, torch.Tensor] = {}
         self._counters, self._guards, self._has_zeroed = Counters(), list[Guard](), False
-        self._had_wrong_batch = False
 
     def begin(self) -> None:
         """Takes things as they are now for the start of the run."""
@@ -158,6 +155,7 @@ class Recorder:
                     wanted.add(storage_id(tensor))
         self._slots = {name: found[name] for name in state if storage_id(found[name]) in wanted}
         self._constants = {name: value for name, value in state.items() if name not in self._slots}
+        self._fixed = {name: found[name] for name in self._constants}
         return {name: state[name] for name in self._slots}
 
     def _by_placeholder(self, state: Mapping[str, Value]) -> dict[Call, Value]:
@@ -173,34 +171,29 @@ class Recorder:
 
     def _bind_state(self) -> None:
         """Where leaves share a storage, the parameters are written last, so that loaded ones keep their values."""
-        for tensor in self._slots.values():
-            tensors.attach(tensor, None)
-        for name, tensor in reversed(self._slots.items()):
-            self._replay.bind(tensor, self.inputs["state", name, tuple(tensor.shape), to_numpy(tensor.dtype)])
+        with private.without_function_modes():
+            for tensor in self._slots.values():
+                tensors.attach(tensor, None)
+            for name, tensor in reversed(self._slots.items()):
+                self._replay.bind(tensor, self.inputs["state", name, tuple(tensor.shape), to_numpy(tensor.dtype)])
 
     def _input(self, name: str, shape: Any, dtype: torch.dtype) -> torch.Tensor:
         value = self.inputs["batch", name, tuple(shape), to_numpy(dtype)]
         return self._replay.bind(tensors.empty(Geometry.contiguous(shape, dtype)), value)
 
-    def _begin(self, batches: Batches, reached: Snapshot) -> Any:
-        """Starts a recording from the state's placeholders, and returns its batch."""
+    def _begin(self, batches: Batches, given: Any) -> Any:
+        """Starts a recording from the state's placeholders, and returns the `given` batch as `deliver` would."""
 
-        def convert(name: str, leaf: Any) -> Any:
+        def convert(name: str, _: Any) -> Any:
+            leaf = batches.arrays[name]
             tensor = self._input(name, np.shape(leaf) if np.isscalar(leaf) else leaf.shape, dtype_in_step(leaf))
-            if isinstance(leaf, torch.Tensor):
-                tensor = batches.strides[name].given_to(tensor) if name in batches.strides else tensor
-                self._given[name] = tensor.detach(), tensors.contents_of(tensor)
-            if requires_grad(leaf):
-                return tensor.requires_grad_() if getattr(leaf, "is_leaf", False) else tensor.requires_grad_().clone()
-            return Number(tensor) if type(leaf) in (bool, int, float) else tensor
+            return Number(tensor) if type(leaf) in (bool, int, float) else with_gradient_of(leaf, tensor)
 
         self._replay.begin_step(self._key.call.arrays[0], values.next_serial() + 1)
-        self._replay.key, self._start = self._key, values.next_serial()
+        self._replay.key, self._start, self._guards = self._key, values.next_serial(), []
         self._bind_state()
         self._counters.begin_step(self._by_placeholder(self._latest.state))
-        self._guards, self._given = [], dict[str, tuple[torch.Tensor, Any]]()
-        self.session.restart_generators(reached)
-        batch = batches.assemble(convert)
+        batch = assemble(given, convert)
         if batches not in self._layouts:
             leaves = {
                 x.call: key[1] for key, x in self.inputs.items() if key[0] == "batch" and key[1] in batches.arrays
@@ -223,28 +216,60 @@ class Recorder:
             on_test = partial(self.schedule.tested.add, name)
             numbers[name] = Number(tensor) if name.endswith("/lr") else Setting(tensor, first[name], on_test)
         apply_settings(optimizer, numbers)
-        yield
-        if changed := [name for name, now in settings_of(optimizer).items() if numbers.get(name, now) is not now]:
+        try:
+            yield
+            changed = [name for name, now in settings_of(optimizer).items() if numbers.get(name, now) is not now]
+        finally:
+            apply_settings(optimizer, {name: first[name] for name in numbers})
+        if changed:
             reason = f'The step changes the optimizer\'s "{changed[0]}", and so does the schedule.'
             raise BadInput("\n".join([reason, *changes.definition_of(self.session.code.step), "Choose one."]))
-        apply_settings(optimizer, {name: first[name] for name in numbers})
 
     def _record(self, call: Callable[[Any], Any], title: str, batches: Batches, reached: Snapshot) -> Recorded:
         """Records one call of the user's code on a batch. Steps, evaluations and called functions all come here."""
-        batch, memory = self._begin(batches, reached), self._replay.memory
+        self.session.restart_generators(reached.instances(torch.Generator))
+        batch, memory = self._begin(batches, batches.first), self._replay.memory
         functions = [each for each in reached.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
         namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
-        changed_array, self._met = memory.watch(reached), {}
-        with recording_prints(self._replay.value) as (prints, printed), tracing_python_math(reached):
+        changed_array = memory.watch(reached)
+        with recording_prints(self._replay.value) as (prints, printed), PythonMath(reached).shown(may_import=True):
             with self._without_unknowns(reached), self.seal.closed(namespaces):
                 tracer = partial(identity.tracer_for, refuse=self._refuse_identity)
-                notes = self._add_callback, self._add_data, self.seal.follow, batches.private.note_call
-                with noticing_callbacks(reached, *notes, tracer):
+                with noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow, tracer):
                     returned = call(batch)
-            self.clues.update(self._met)
             if place := changed_array():
                 raise changes.refusal_of_shared(place.path, f"`{title}`", self.session.code.step)
             return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
+
+    @contextlib.contextmanager
+    def rerunning(
+        self, moment: Moment, function: Callable[[Any, Any], Any] | None, batches: Batches, given: Any, memo: Memo
+    ) -> Iterator[Recorded]:
+        """Runs a later step, or else evaluates `function`, on the `given` batch. It takes no snapshot (tape.py).
+
+        It yields all but the state, which the block reads. The user's variables stay as the call has left them.
+        """
+        own, replay = vars(self).copy(), self._replay
+        self._slots, self._latest, self._counters = moment.slots, moment.latest, moment.counters.copy()
+        replay.scaling = Scaling(is_state_read=self._changing.is_state_read)
+        try:
+            with contextlib.ExitStack() as stack:
+                stack.enter_context(torch.set_grad_enabled(moment.has_gradients))
+                stack.enter_context(replay.memory.forgetting())
+                if function:
+                    stack.enter_context(moment.tensors.shown())
+                else:
+                    moment.tensors.restore_elements()
+                replay.memo = memo
+                memo.begin()
+                stack.enter_context(memo.for_optimizers(self.session.optimizers, replay.add_condition))
+                batch = self._begin(batches, given)
+                with recording_prints(replay.value) as (prints, printed):
+                    returned = self.session.evaluate(function, batch) if function else self._take_step(batch)
+                yield Recorded({}, self._metrics(returned, "it") | printed, self._checks(), prints)
+        finally:
+            replay.memo = None
+            vars(self).update(own)
 
     def _refuse_identity(self) -> None:
         self._replay.origin = values.Origin()
@@ -255,9 +280,7 @@ class Recorder:
         self.before_callbacks.append(untouched)
 
     def _add_data(self, path: str, thing: Any) -> None:
-        if isinstance(thing, Clue):
-            self._met.setdefault(path, thing)
-        elif path not in self.session.registries:
+        if path not in self.session.registries:
             self.session.registries[path] = thing
             self.before_callbacks.append(Snapshot({path: thing}))
 
@@ -282,17 +305,17 @@ class Recorder:
                 if alarm.path:
                     raise changes.refusal_of_unknown(alarm.path, alarm.lines) from None
 
-    def _run_step(self, batches: Batches) -> Recorded:
-        def call(batch: Any) -> Any:
-            with self._scheduled():
-                return self.session.step(batch)
+    def _take_step(self, batch: Any) -> Any:
+        with self._scheduled():
+            return self.session.step(batch)
 
-        return self._record(call, "step", batches, self._snapshot)
+    def _run_step(self, batches: Batches) -> Recorded:
+        return self._record(self._take_step, "step", batches, self._snapshot)
 
     def moment(self) -> Moment:
         """Returns the end of the latest step."""
         found = self._snapshot, TensorStates(self._snapshot), self._slots, self._constants
-        return Moment(*found, self._latest, self._counters.copy(), torch.is_grad_enabled())
+        return Moment(*found, self._latest, self._counters.copy(), self._fixed, torch.is_grad_enabled())
 
     @contextlib.contextmanager
     def at(self, moment: Moment, more: Mapping[str, Any] = {}) -> Iterator[Snapshot]:
@@ -313,7 +336,6 @@ class Recorder:
         self._replay.scaling = scaling = Scaling(skipped, self._changing.is_state_read)
         with scaling.noticing_reads():
             recorded = self._run_step(batches)
-        self._had_wrong_batch |= self._note_writes(batches)
         self._changing.is_state_read, self._has_zeroed = scaling.is_state_read, self._has_zeroed or scaling.has_zeroed
         recorded.forks = {call: self._replay.value(each) for call, each in scaling.forks.items()}
         self._snapshot = self.session.snapshot()
@@ -326,13 +348,6 @@ class Recorder:
             self._snapshot = self.session.snapshot()
         self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
         self._latest = self._finished(replace(recorded, state=self._read_state()))
-        held = set(map(storage_id, self._slots.values()))
-        for name, (tensor, contents) in self._given.items():
-            if (written := tensors.contents_of(tensor)) and written is not contents:
-                self._latest.writes[name] = self._replay.elements(written, Geometry.of(tensor))
-            if storage_id(tensor) in held:
-                self._latest.keeps.add(name)
-        self._had_wrong_batch |= batches.private.finish_recording() and bool(self._latest.keeps)
         return self._latest
 
     def _set_apart(self) -> None:
@@ -345,20 +360,11 @@ class Recorder:
                     tensors.entangle(tensor, twin, refusals.shares_memory_at_first())
         self._snapshot = self.session.snapshot()
 
-    def _note_writes(self, batches: Batches) -> bool:
-        """Tells whether the latest recording has made a write that may depend on strides which its batch lacked."""
-        written = [name for name, (tensor, was) in self._given.items() if tensors.contents_of(tensor) is not was]
-        reshapes = self._replay.reshapes
-        batches.fixed_strides.update(name for name in written if strides.have_mattered(self._given[name][0]))
-        with private.without_function_modes():
-            written += [x for x in self._given if strides.order_may_matter(batches.arrays[x], reshapes)]
-            return batches.note_writes(written)
-
     def later_step(self, batches: Batches) -> Recorded | None:
         """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
         before = self.moment()
         recorded = self.step(batches)
-        was_wrong = self._had_wrong_batch or (self._has_zeroed and self._changing.is_state_read)
+        was_wrong = self._has_zeroed and self._changing.is_state_read
         if self.needs_more_state(before, batches) or was_wrong:
             return None
         self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
@@ -374,6 +380,7 @@ class Recorder:
             raise changes.refusal_of(found[0], lambda: self._run_step(batches))
         if odd := before.slots.keys() ^ self._slots.keys():
             raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
+        recorded.footprint = Footprint(self._snapshot, Overlay.renewed(before.snapshot, self._snapshot))
         return recorded
 
     def needs_more_state(self, before: Moment, batches: Batches) -> bool:
@@ -400,13 +407,13 @@ class Recorder:
 
         with self.at(moment, roots):
             recorded = self._finished(run(before := self.session.snapshot(roots)))
+            recorded.footprint = Footprint(before, Overlay.back_to(before))
             self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
             found = list(before.changes_until(after := self.session.snapshot(roots)))
             self.noted.extend(each.before for each in found if _notes_a_result(each))
             if self.seal.file_read or any(each.after.key != "training" for each in found):
                 self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
-            had_wrong_batch = self._note_writes(batches) | batches.private.finish_recording()
-        return self.evaluate(function, batches, moment) if had_wrong_batch else recorded
+        return recorded
 
     def _require_repeatable(
         self, run: Callable[[Snapshot], Recorded], before: Snapshot, look: Callable[[], Snapshot], title: str
@@ -481,6 +488,8 @@ class Recorder:
     def _metrics(self, returned: Any, function: str) -> dict[str, Value]:
         metrics = {}
         for name, leaf in leaves_of(returned).items():
+            if type(leaf) is Tripwire:
+                leaf.ring()
             if isinstance(leaf, np.ndarray):
                 leaf = torch.from_numpy(leaf.copy())
             leaf = as_number(leaf) if isinstance(leaf, Real | np.bool_) else leaf

@@ -88,6 +88,12 @@ class Numbering:
             self.add([value])
         return self._numbers[value.call], value.index
 
+    def copy(self) -> "Numbering":
+        """Returns a numbering that goes on from here by itself."""
+        other = Numbering(self._equal_inputs)
+        other._numbers, other._by_key, other._has_inputs = dict(self._numbers), dict(self._by_key), {*self._has_inputs}
+        return other
+
     def add(self, results: Iterable[Value]) -> None:
         """Numbers many values at once."""
         for call in calls_behind(results, self._numbers.__contains__):

@@ -1,10 +1,12 @@
 """Words the errors for code that cannot be traced. Each names the user's line and ends with a remedy."""
 
 import traceback
+from collections.abc import Iterable
 from typing import Any
 
 from meshcut.errors import BadInput, BrokenRule
 from meshcut.frontend.sources import model_frames
+from meshcut.frontend.torch.values import Call
 from meshcut.job.user_code import describe_frames
 from meshcut.own_code import installed_path
 
@@ -28,8 +30,7 @@ class Untraceable(Exception):
 
     def at(self, where: Any) -> BadInput:
         """Returns the error for the call with this JAX traceback."""
-        frames = [traceback.FrameSummary(each.file, each.line, each.function) for each in model_frames(where)]
-        return BadInput("\n".join([self.reason, *describe_frames(frames), self.remedy]).strip())
+        return BadInput("\n".join([self.reason, *_describe(where), self.remedy]).strip())
 
 
 class NeedsData(Untraceable):
@@ -44,6 +45,18 @@ def lines_of_the_job() -> list[str]:
     stack = traceback.extract_stack()
     entries = [at for at, each in enumerate(stack) if each.filename.endswith(("torch/session.py", "torch/wall.py"))]
     return describe_frames(stack[max(entries, default=len(stack)) :])
+
+
+def lines_of_first(calls: Iterable[Call]) -> list[str]:
+    """Describes the lines of the first among some calls that the job's own code has made."""
+    for where in filter(None, (call.origin.traceback for call in calls)):
+        if any(code.co_filename.endswith("torch/session.py") for code in where.raw_frames()[0]):
+            return _describe(where)
+    return []
+
+
+def _describe(where: Any) -> list[str]:
+    return describe_frames(traceback.FrameSummary(x.file, x.line, x.function) for x in model_frames(where))
 
 
 def is_in_library(where: Any) -> bool:

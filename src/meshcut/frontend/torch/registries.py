@@ -2,7 +2,7 @@
 
 No snapshot walks a whole package, since that leads to the whole process. So each function that runs in a recording adds
 the data that it names, which is then under the same rules as the user's variables. Only plain data can be. What has a
-lock, a socket or the like may be changed by another thread at any time, so that is only watched (clues.py).
+lock, a socket or the like may be changed by another thread at any time, so only the tape sees its effect.
 """
 
 import builtins
@@ -18,40 +18,34 @@ from typing import Any
 import numpy as np
 import torch
 
-from meshcut.frontend.torch.clues import Clue
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.holders import Holder, attributes, is_opaque, is_setting
 from meshcut.frontend.torch.numbers import Number
-from meshcut.frontend.torch.objects_in_c import is_compiled
 from meshcut.frontend.torch.tripwires import Tripwire
 from meshcut.objects import names_in
 from meshcut.own_code import is_model_file, is_users_class, is_users_file, is_users_module
 
 _MOST_OBJECTS = 2000
-"""Anything larger would be costly to compare after each batch."""
+"""Anything larger would be costly to walk in each snapshot."""
 _LEAVES = (int, float, str, bytes, type(None), enum.Enum, np.generic, np.ndarray, torch.Tensor, torch.dtype, Number)
 _CODE = (type, FunctionType, BuiltinFunctionType)
 _SEQUENCES = (list, tuple, set, frozenset, collections.deque)
 
 
-def named_data(frame: FrameType, reached: Snapshot) -> Iterator[tuple[str, Holder | Clue]]:
-    """Yields what a function names in installed packages, by its path: places for plain data, and else a clue."""
+def named_data(frame: FrameType, reached: Snapshot) -> Iterator[tuple[str, Holder]]:
+    """Yields what a function names in installed packages, by its path, as far as that is plain data."""
     names = [name for name in names_in(frame.f_code) if not name.startswith("__")]
     is_users = is_users_file(frame.f_code.co_filename)
     for path, owner in _owners(frame, names, is_users):
         for name in sorted(vars(owner).keys() & names):
             value = vars(owner)[name]
-            if is_compiled(value):
-                yield f"{path}.{name}", Clue(value)
             if hasattr(kind := type(value), "__get__") or issubclass(kind, _CODE) or kind is Tripwire:
                 continue
             if reached.has(owner) and is_setting(value):
                 continue
             if _is_plain(value):
                 yield f"{path}.{name}", _place(path, owner, [name])
-                continue
-            yield f"{path}.{name}", Clue(value)
-            if is_users and _is_in_python(value):
+            elif is_users and _is_in_python(value):
                 parts = [key for key, part in vars(value).items() if _is_plain(part)]
                 yield f"{path}.{name}", _place(f"{path}.{name}", value, parts)
 

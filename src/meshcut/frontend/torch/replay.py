@@ -28,20 +28,20 @@ from torch.compiler import is_compiling
 
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
-from meshcut.frontend.torch import conditionals, devices, kernels, private, refusals, tensors, values
+from meshcut.frontend.torch import conditionals, devices, kernels, private, refusals, tensors, unflattening, values
 from meshcut.frontend.torch.batch_layout import OTHER_LAYOUT, BatchLayout, all_equal
 from meshcut.frontend.torch.callers import is_called_by_autograd, is_compiling_for_caller, is_only_shown
 from meshcut.frontend.torch.dtypes import Array, array_of, to_torch
 from meshcut.frontend.torch.guarded_functions import GuardedFunctions
-from meshcut.frontend.torch.interpreter import Interpreter
+from meshcut.frontend.torch.interpreter import Interpreter, computes
 from meshcut.frontend.torch.loss_scaling import Scaling
+from meshcut.frontend.torch.memo import Memo
 from meshcut.frontend.torch.numbers import Number
 from meshcut.frontend.torch.ops.random import truncated_normal
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.random_draws import Draws
 from meshcut.frontend.torch.seeds import CudaGenerator, Seeds
 from meshcut.frontend.torch.shared_memory import SharedMemory
-from meshcut.frontend.torch.strides import Reshapes
 from meshcut.frontend.torch.tensors import Contents, TracedTensor
 from meshcut.frontend.torch.values import Origin, Routine, Value
 from meshcut.frontend.torch.views import Geometry
@@ -65,11 +65,9 @@ class Replay(Interpreter):
         self.layout: BatchLayout | None = None
         """What the batches of the present step have in common."""
         self.memory = SharedMemory()
-        self.reshapes: Reshapes = []
         self.scaling = Scaling()
-        self.is_reseeded: dict[int, bool] = {}
-        """For each of the user's generators, whether the recorded code has always seeded it before drawing."""
-        self._from_layout: dict[Value, Array | None] = {}
+        self.memo: Memo | None = None
+        """A rerun has one."""
         self._forward_lines: dict[int, Any] = {}
         self._refusal: BadInput | None = None
         self._segment: object = None
@@ -114,9 +112,8 @@ class Replay(Interpreter):
         self._random.seed()
         self._cuda.reset()
         self.conditions.clear()
-        self.reshapes.clear()
+        self._forward_lines.clear()
         self._gradients.clear()
-        self._from_layout.clear()
 
     def seeds_of_run(self, before: Seeds) -> Seeds:
         """Returns the seeds that decide a run, if this context has run `make` and no step."""
@@ -181,9 +178,7 @@ class Replay(Interpreter):
             self._locate()
             if not self.layout or tensor.is_floating_point() or not refusals.is_in_library(self.origin.traceback):
                 return None
-            if (value := super().operand(tensor)) not in self._from_layout:
-                self._from_layout[value] = self.layout.common(value)
-            if (array := self._from_layout[value]) is not None:
+            if (array := self.layout.common(value := super().operand(tensor))) is not None:
                 (holds,) = self.apply(all_equal(value.shape, value.dtype), [value, values.constant(array)])
                 self._record_check(OTHER_LAYOUT, holds)
             return array
@@ -218,15 +213,42 @@ class Replay(Interpreter):
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         with private.without_function_modes():
             try:
+                if self.memo and computes(op):
+                    return self._remembered(self.memo, op, args, kwargs or {})
                 return self.dispatch(op, args, kwargs or {})
             except refusals.Untraceable as refusal:
                 self._locate()
                 raise self.refuse(refusal) from None
 
+    def _remembered(self, memo: Memo, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
+        """Does what `dispatch` does. In a recomputation, an operand from before it may need a barrier first."""
+        node = self._follow_autograd()
+        if node is None or self._is_recomputing:
+            self._note_line()
+        name, least = (op, node is None, kernels.settings()), self._segment_start if self._is_recomputing else 0
+        run = partial(self.dispatch, op, args, kwargs)
+        result = memo.call(name, (*args, *kwargs.items()), run, self.add_condition, least)
+        if node is not None and not self._is_recomputing and isinstance(result, TracedTensor):
+            if op in unflattening.MATMULS and unflattening.applies(args, kwargs):
+                shape = self.contents(result).base.shape  # The contraction's own result is what `compute` notes.
+            else:
+                shape = tuple(result.shape)
+            self._gradients[shape] = Interpreter.contents(self, result)
+        return result
+
     def dispatch(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
-        if (number := private.newest_node_number()) not in self._forward_lines and private.backward_node() is None:
-            self._forward_lines[number] = source_info_util.current().traceback
+        if private.backward_node() is None:
+            self._note_line()
         return super().dispatch(op, args, kwargs)
+
+    def _note_line(self) -> None:
+        """Notes where autograd's newest node was made."""
+        number = private.newest_node_number()
+        if number not in self._forward_lines:
+            self._forward_lines[number] = source_info_util.current().traceback
+
+    def apply(self, routine: Routine, operands: Sequence[Value]) -> list[Value]:
+        return self.memo.apply(routine, operands, self.origin) if self.memo else super().apply(routine, operands)
 
     def compute(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
         self._locate()
@@ -272,19 +294,23 @@ class Replay(Interpreter):
 
     def _locate(self) -> None:
         """Works out the line and the pass of the current call. A gradient is charged to its forward line."""
-        node = private.backward_node()
-        segment = node and private.recomputation(node)
-        self._is_recomputing = segment is not None
-        if node is None:
+        if (node := self._follow_autograd()) is None:
             self.origin = Origin(source_info_util.current().traceback)
-        elif segment is None:
+        elif not self._is_recomputing:
             line = self._forward_lines.get(private.node_number(node))
             self.origin = Origin(line or source_info_util.current().traceback, BACKWARD_NAMES)
         else:
             self.origin = Origin(source_info_util.current().traceback, RECOMPUTED_NAMES)
             self._forward_lines.setdefault(private.newest_node_number(), self.origin.traceback)
-            if segment is not self._segment:
-                self._segment, self._segment_start = segment, values.next_serial()
+
+    def _follow_autograd(self) -> Any:
+        """Returns the node of autograd that is running, if any, and notes which segment that is recomputing."""
+        node = private.backward_node()
+        segment = node and private.recomputation(node)
+        self._is_recomputing = segment is not None
+        if self._is_recomputing and segment is not self._segment:
+            self._segment, self._segment_start = segment, values.next_serial()
+        return node
 
     def operand(self, tensor: torch.Tensor) -> Value:
         if not isinstance(tensor, TracedTensor):
@@ -296,7 +322,7 @@ class Replay(Interpreter):
             now = super().operand(contents.shared)
             if values.contents(now).tobytes() != values.contents(contents.value).tobytes():
                 contents.value, contents.views = now, {}
-        if self._is_recomputing and self._is_activation(tensor, contents.value):
+        if self._is_recomputing and self._is_activation(tensor, contents):
             self._fence(contents)
         return super().operand(tensor)
 
@@ -311,6 +337,8 @@ class Replay(Interpreter):
             return refusals.Untraceable(contents.refusal, "")
         if contents.stands_for and tensors.contents_of(contents.stands_for[0]) is not contents.stands_for[1]:
             return refusals.view_at_unknown_index()
+        if self.memo and self.memo.is_left_over(contents):
+            return refusals.outlives_its_step()
         trace = contents.value.call.trace
         return refusals.outlives_its_step() if trace is not None and trace != values.current_trace() else None
 
@@ -327,9 +355,10 @@ class Replay(Interpreter):
             self.memory.note_real_write(tensor)
         super()._require_writable(tensor)
 
-    def _is_activation(self, tensor: torch.Tensor, value: Value) -> bool:
+    def _is_activation(self, tensor: torch.Tensor, contents: Contents) -> bool:
         """Tells whether the forward pass computed this. A barrier on a weight would have it gathered once more."""
-        is_computed = value.call.routine is not None and not value.is_known and value.call.serial < self._segment_start
+        value = contents.value
+        is_computed = value.call.routine is not None and not value.is_known and contents.serial < self._segment_start
         return is_computed and jnp.issubdtype(value.dtype, jnp.inexact) and not isinstance(tensor, torch.nn.Parameter)
 
     def _fence(self, saved: Contents) -> None:
@@ -343,14 +372,14 @@ class Replay(Interpreter):
         origin, self.origin = self.origin, self.origin._replace(names=BACKWARD_NAMES)
         after = self.apply(_barrier(tuple((each.shape, each.dtype) for each in before)), before)
         for each, value in zip(filter(None, fenced), after, strict=True):
-            each.value, each.views = value, {}
+            each.value, each.views, each.serial = value, {}, values.next_serial()
         self.origin = origin
 
     def draw(self, arguments: Sequence[Any]) -> Value:
+        if self.memo:
+            self.memo.note_draw()
         with self._cuda.drawing():
             number, is_fixed = self._random.next(arguments)
-        for generator in (private.identity_of(each) for each in arguments if isinstance(each, torch.Generator)):
-            self.is_reseeded[generator] = is_fixed and self.is_reseeded.get(generator, True)
         with jax.core.eval_context():
             key = values.given(jax.random.key(0)) if is_fixed or not self.key else self.key
         return self.fold_in(key, number)
@@ -364,7 +393,13 @@ class Replay(Interpreter):
             with private.without_function_modes():
                 (holds,) = self.apply(_implication(), [super().operand(is_taken), holds])
         frames = model_frames(self.origin.traceback)
-        self.conditions[f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message].append(holds)
+        self.add_condition(f"{frames[-1].file}:{frames[-1].line}: {message}" if frames else message, holds)
+
+    def add_condition(self, text: str, holds: Value) -> None:
+        """Makes the step fail unless a boolean holds."""
+        self.conditions[text].append(holds)
+        if self.memo:
+            self.memo.note_check(text, holds)
 
 
 def _as_float(x: Any) -> Any:

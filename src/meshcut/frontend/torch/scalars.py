@@ -4,6 +4,7 @@ import contextlib
 import dis
 import inspect
 import math
+import operator
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache, partial, reduce
@@ -16,7 +17,7 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.callers import may_catch
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.numbers import NOT_CAUGHT, Number
-from meshcut.frontend.torch.patching import replaced
+from meshcut.frontend.torch.patching import replaced, replaced_at, sites_of, stand_in
 from meshcut.frontend.torch.tensors import TracedTensor, contents_of
 from meshcut.own_code import is_users_file
 
@@ -55,34 +56,42 @@ class Setting(Number):
         return bool(self != 0)
 
 
-@contextlib.contextmanager
-def tracing_python_math(snapshot: Snapshot) -> Iterator[None]:
-    """Returns a context in which `math`'s functions take a `Number`.
+class PythonMath:
+    """Has `math`'s functions take a `Number`.
 
-    So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers in the snapshot.
+    So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers in a snapshot.
     """
-    functions = [each for each in snapshot.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
-    kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
-    functions += [function for kind in kinds for function in _functions_beside(kind)]
-    functions += _functions_beside(private.BatchNorm)
-    namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
-    as_objects = {(id(each.__globals__), name) for each in functions for name in _not_only_called(each.__code__)}
-    substitutes: dict[Any, Any] = {"max": _extreme(max, torch.gt), "min": _extreme(min, torch.lt)}
-    substitutes |= {"float": _conversion(float), "int": _conversion(int), "type": _type_of}
-    added = [(each, name) for each in namespaces for name in substitutes if name not in each]
-    added = [(variables, name) for variables, name in added if (id(variables), name) not in as_objects]
-    for variables, name in added:
-        variables[name] = substitutes[name]
-    try:
-        substitutes = {getattr(math, name): _unary(name) for name in _MATH}
-        substitutes[math.pow] = partial(_power, math.pow)
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        functions = [each for each in snapshot.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
+        kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
+        functions += [function for kind in kinds for function in _functions_beside(kind)]
+        functions += _functions_beside(private.BatchNorm)
+        self._namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
+        self._as_objects = {(id(x.__globals__), name) for x in functions for name in _not_only_called(x.__code__)}
+        self._substitutes: dict[Any, Any] = {getattr(math, name): _unary(name) for name in _MATH}
+        self._substitutes[math.pow] = partial(_power, math.pow)
+        self._substitutes |= {each: _identity_test(each) for each in (operator.is_, operator.is_not)}
         # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
-        substitutes[private.count_to_python] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
-        with replaced(substitutes, namespaces), private.radam_in_float64():
-            yield
-    finally:
+        self._substitutes[private.count_to_python] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
+        self._sites = sites_of(self._substitutes, self._namespaces)
+
+    @contextlib.contextmanager
+    def shown(self, may_import: bool = False) -> Iterator[None]:
+        """Returns the context in which that holds. Looking for the modules that the block imports takes time."""
+        builtins: dict[str, Any] = {"max": _extreme(max, torch.gt), "min": _extreme(min, torch.lt)}
+        builtins |= {"float": _conversion(float), "int": _conversion(int), "type": _TYPE}
+        added = [(each, name) for each in self._namespaces for name in builtins if name not in each]
+        added = [(each, name) for each, name in added if name == "type" or (id(each), name) not in self._as_objects]
         for variables, name in added:
-            variables.pop(name, None)
+            variables[name] = builtins[name]
+        try:
+            patches = replaced(self._substitutes, self._namespaces) if may_import else replaced_at(self._sites)
+            with patches, private.radam_in_float64():
+                yield
+        finally:
+            for variables, name in added:
+                variables.pop(name, None)
 
 
 def _functions_beside(kind: type) -> list[FunctionType]:
@@ -132,7 +141,21 @@ def _unary(name: str) -> Callable[..., Any]:
 def _type_of(*args: Any, **kwargs: Any) -> Any:
     if (kind := type(*args, **kwargs)) is TracedTensor:
         return torch.nn.Parameter if isinstance(args[0], torch.nn.Parameter) else torch.Tensor
-    return args[0].kind if isinstance(args[0], Number) else kind
+    return args[0].kind if isinstance(args[0], Number) else _TYPE if kind is type else kind
+
+
+_TYPE = stand_in(type, _type_of, __class_getitem__=lambda kind: type[kind])
+"""Passes for `type` wherever code names it, as in `map(type, values)` and `isinstance(x, type)`."""
+
+
+def _identity_test(original: Callable[[Any, Any], bool]) -> Callable[[Any, Any], bool]:
+    """Two flags are one object if they are equal, so Python needs their values."""
+
+    def test(one: Any, other: Any) -> bool:
+        are_flags = all(type(x) is bool or (type(x) is Number and x.kind is bool) for x in (one, other))
+        return original(bool(one), bool(other)) if are_flags and one is not other else original(one, other)
+
+    return test
 
 
 def _power(original: Callable[..., Any], base: Any, exponent: Any) -> Any:

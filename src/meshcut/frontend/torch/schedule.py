@@ -23,9 +23,9 @@ from meshcut.frontend.torch.batches import leaves_of
 from meshcut.frontend.torch.changes import definition_of
 from meshcut.frontend.torch.heap import Snapshot
 from meshcut.frontend.torch.overlay import Overlay
-from meshcut.frontend.torch.sentry import state_of_tensor
 from meshcut.frontend.torch.session import LEAST_DATASET
 from meshcut.frontend.torch.settings import keeping_settings
+from meshcut.frontend.torch.watch import state_of_tensor
 from meshcut.job.user_code import user_code
 from meshcut.objects import nested_code
 from meshcut.own_code import is_model_file
@@ -100,7 +100,7 @@ def _is_pure(scheduler: Any) -> bool:
 class Schedule:
     """The values that a scheduler gives an optimizer's settings at each step.
 
-    Between calls the optimizer has its first values for those that vary. Any other change is left for wall.py to judge.
+    Between calls the optimizer has its first values for those that vary. The tape judges any other change.
     """
 
     def __init__(self, function: Callable[[Any], Any], optimizer: Any) -> None:
@@ -131,9 +131,12 @@ class Schedule:
         self.restart()
         self._require_as_new(made)
 
-    def __call__(self, step: int) -> dict[str, np.float32]:
-        """Returns the varying settings after the scheduler has been stepped `step` times. See `has_passed`."""
-        if (values := self._remembered(step)) is None:
+    def __call__(self, step: int, moves: bool = False) -> dict[str, np.float32]:
+        """Returns the varying settings after the scheduler has been stepped `step` times. See `has_passed`.
+
+        If it `moves`, the scheduler itself is at that step afterwards, although its values may be remembered.
+        """
+        if (values := None if moves else self._remembered(step)) is None:
             apply_settings(self._optimizer, self._latest)
             try:
                 with user_code(f"running the schedule to step {step}", remedy="Correct the schedule."):
@@ -159,15 +162,16 @@ class Schedule:
         roots = {"optimizer": self._optimizer, "scheduler": self._scheduler, "schedule": self.function}
         return Snapshot(roots, identify=lambda tensor, _: state_of_tensor(tensor), most_items=LEAST_DATASET)
 
-    def has_passed(self, step: int) -> bool:
+    def has_passed(self, step: int, moves: bool = False) -> bool:
         """Tells whether the scheduler has to start again for this step."""
-        return self._remembered(step) is None and step < self._position and not (self._can_jump and step)
+        is_behind = step < self.position and not (self._can_jump and step)
+        return is_behind and (moves or self._remembered(step) is None)
 
     def restart(self) -> None:
         """Puts back what the scheduler has changed, and makes a new one."""
         for overlay in self._undoing:
             overlay.apply()
-        self._position, self._latest = 0, Settings()
+        self.position, self._latest = 0, Settings()
         with user_code("calling schedule", remedy="It must take the optimizer and return a scheduler."):
             self._scheduler = self.function(self._optimizer)
             self._step = self._scheduler.step
@@ -186,15 +190,15 @@ class Schedule:
                 )
 
     def _go_to(self, step: int) -> None:
-        if self._can_jump and step:
+        if self._can_jump and step and step != self.position:
             self._scheduler.last_epoch = self._first_epoch + step - 1
-            self._position = step - 1
-        passed, self._position = self._position, sys.maxsize  # If the scheduler raises, it has to start again.
+            self.position = step - 1
+        passed, self.position = self.position, sys.maxsize  # If the scheduler raises, it has to start again.
         for position in range(passed + 1, step + 1):
             self._step()
             if len(self._earliest) == position * len(self.varying) < _REMEMBERED_VALUES and not self._can_jump:
                 self._earliest.extend(self._values(settings_of(self._optimizer)))
-        self._position = step
+        self.position = step
 
     def _require_plain_step(self) -> None:
         try:

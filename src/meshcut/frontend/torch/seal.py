@@ -1,14 +1,12 @@
-"""Cuts recorded code off from what lies outside Python's variables: clocks, entropy, files and the environment.
+"""Cuts recorded code off from what lies outside Python's variables: clocks, entropy and files.
 
-A recording would keep what it found there for ever. Clocks and entropy are refused at once. A file may be read by a
-call that keeps what it has read, so that later calls need not. The environment is watched, as a variable is.
+Each process makes its own recording, and the tape compares only with that one. So what two processes might find
+differently is refused. A file may be read by a call that keeps what it has read, so that later calls need not.
 """
 
 import contextlib
 import datetime
-import decimal
 import io
-import logging
 import os
 import random
 import socket
@@ -28,7 +26,7 @@ from jax.extend import source_info_util
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.callers import is_only_shown
-from meshcut.frontend.torch.holders import Holder, position_in
+from meshcut.frontend.torch.holders import position_in
 from meshcut.frontend.torch.patching import replaced, stand_in
 from meshcut.frontend.torch.random_draws import has_meshcuts_seed
 from meshcut.frontend.torch.refusals import Untraceable
@@ -45,21 +43,15 @@ _HOUSEKEEPING |= {"tempfile", "copy", "_pytest"}
 """What these packages read does not reach the code that calls them."""
 _HIDDEN = frozenset({"cache_info", "tell", "initial_seed", "seed"})
 """These methods are in C, and cannot be replaced. They tell of state that no snapshot compares."""
-_LOOKUPS = frozenset({"getLogger", "getcontext"})
-"""These return an object that Python keeps for the whole process."""
 
 
 class Seal:
     """Stands between the recordings of one job and the world."""
 
-    def __init__(self, replay: Replay, note: Callable[[str, Any], object]) -> None:
-        """`note` gets each object that the user's code looks up in one of Python's registries, with a name for it."""
-        self._replay, self._note, self._thread = replay, note, 0
+    def __init__(self, replay: Replay) -> None:
+        self._replay, self._thread = replay, 0
         self.file_read: BadInput | None = None
         """The refusal for the first file that the latest recording has read."""
-        names = self._variables = dict[str, None]()
-        self.environment = Holder("{path}[{key}]", lambda: {name: os.environ.get(name) for name in list(names)})
-        """The environment's variables that any recording has read."""
 
     @contextlib.contextmanager
     def closed(self, namespaces: Sequence[dict[str, Any]]) -> Iterator[None]:
@@ -74,7 +66,6 @@ class Seal:
             (random.Random, "seed", lambda _, a=None, *__, **___: self._entropy() if a is None else None),
             (subprocess.Popen, "__init__", lambda _, *args, **__: self._file("the output of a process")),
             (socket.socket, "connect", lambda _, address: self._file(address)),
-            (type(os.environ), "__getitem__", lambda _, name: self._variable(name)),
         ]
         with contextlib.ExitStack() as stack:
             stack.enter_context(replaced(functions, namespaces))
@@ -93,12 +84,8 @@ class Seal:
                 sys.setprofile(None)
             elif event == "c_call" and given.__name__ in _HIDDEN and (caller := _users_frame(frame)):
                 self._hidden_call(given.__name__, given.__self__, caller)
-            elif event == "c_return" and given is decimal.getcontext and _users_frame(frame):
-                self._note("decimal.getcontext()", given())
-            elif event == "return" and frame.f_code is logging.getLogger.__code__ and given and _users_frame(frame):
-                self._note(f"logger {given.name}", given)
 
-        if not (_HIDDEN | _LOOKUPS).isdisjoint(outer.f_code.co_names) and not sys.getprofile():
+        if not _HIDDEN.isdisjoint(outer.f_code.co_names) and not sys.getprofile():
             sys.setprofile(on_event)
 
     def _hidden_call(self, name: str, owner: Any, caller: FrameType) -> None:
@@ -175,10 +162,6 @@ class Seal:
                 f"This reads {path} each time, but Python runs it only when it is compiled.",
                 "Read it once, or if it may change, read it in `batch` and put the value in the batch.",
             ).at(source_info_util.current().traceback)
-
-    def _variable(self, name: Any) -> None:
-        if isinstance(name, str) and _libraries_between() is not None:
-            self._variables[name] = None
 
     def _refuse(self, what: str, remedy: str) -> None:
         self._replay.origin = Origin()

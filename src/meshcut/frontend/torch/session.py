@@ -2,7 +2,7 @@
 
 import os
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -75,9 +75,9 @@ class Session:
         found = leaves_of(self.optimizer).values()
         self.optimizers = [each for each in found if isinstance(each, torch.optim.Optimizer)]
 
-    def restart_generators(self, snapshot: Snapshot) -> None:
+    def restart_generators(self, generators: Iterable[torch.Generator]) -> None:
         """Readies the user's own generators for a step. Two that had the same state still draw the same."""
-        for generator in snapshot.instances(torch.Generator):
+        for generator in generators:
             if generator is not torch.default_generator:
                 if generator not in self._streams:
                     alike = self._states.setdefault(seed := generator.initial_seed(), {})

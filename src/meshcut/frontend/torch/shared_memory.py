@@ -4,6 +4,7 @@ A traced tensor has no memory. So a write of known elements is repeated on the a
 *outdated*, and code that goes on to use it is refused.
 """
 
+import contextlib
 import ctypes
 import sys
 import weakref
@@ -47,6 +48,15 @@ class SharedMemory:
 
     def __bool__(self) -> bool:
         return bool(self._outdated) or any(each.storage() is not None for each in self._loans)
+
+    @contextlib.contextmanager
+    def forgetting(self) -> Iterator[None]:
+        """Returns a context for a rerun, whose arrays must not pile up."""
+        outdated = self._outdated.copy()
+        try:
+            yield
+        finally:
+            self._outdated = outdated
 
     def lend(self, tensor: torch.Tensor, real: torch.Tensor) -> None:
         """Notes that a traced tensor would have the memory of a real one."""

@@ -12,7 +12,7 @@ from torch.overrides import handle_torch_function, has_torch_function_unary
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.refusals import Crossing, Untraceable, lines_of_the_job
-from meshcut.frontend.torch.values import Value
+from meshcut.frontend.torch.values import Value, next_serial
 from meshcut.frontend.torch.views import Geometry
 
 
@@ -93,6 +93,8 @@ class Contents:
     """The real tensor that this was made from, if a NumPy array shares its memory and so may change it."""
     stands_for: "tuple[torch.Tensor, Contents] | None" = None
     """The tensor that this is a view of in eager PyTorch, though a copy here, and what that held at the time."""
+    serial: int = field(default_factory=next_serial)
+    """When the storage got this value. In a rerun, the value itself may be older (memo.py)."""
 
 
 def contents_of(tensor: torch.Tensor) -> Contents | None:

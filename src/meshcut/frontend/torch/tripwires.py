@@ -25,7 +25,6 @@ class Alarm:
         self._hears_all_threads, self._thread = hears_all_threads, 0
         self.lengths: dict[str, int] = {}
         """The length that code may find for a variable without ringing, since it has always had that one."""
-        self.measured: set[str] = set()
         self.path: str | None = None
         """The variable that was read."""
         self.lines: list[str] = []
@@ -58,8 +57,11 @@ class Tripwire:
     def __init__(self, alarm: Alarm, path: str, real: Any) -> None:
         self._alarm, self._path, self._real = alarm, path, real
 
-    def _use(self) -> Any:
+    def ring(self) -> None:
         self._alarm.ring(self._path)
+
+    def _use(self) -> Any:
+        self.ring()
         return self._real
 
     def __getattr__(self, name: str) -> Any:
@@ -77,7 +79,6 @@ class Tripwire:
 
     def __len__(self) -> int:
         if self._path in self._alarm.lengths and len(self._real) == self._alarm.lengths[self._path]:
-            self._alarm.measured.add(self._path)
             return len(self._real)
         return len(self._real if self._tells_shape() else self._use())
 

@@ -1,11 +1,12 @@
-"""Keeps the host's code and the compiled step from telling each other anything but the batch, all through a run.
+"""Runs the host's part of a job, which is `batch` and the scheduler, and confirms the recording before each step.
 
-In the eager loop, `batch`, the scheduler and the step share Python's variables. Here the step's Python runs only while
-it is recorded, and the host's code runs at every step, in any order and in several processes. So whenever that runs:
+In the eager loop, `batch`, the scheduler and the step share Python's variables. Here the step's Python runs with no
+data, and the host's code runs in any order and in several processes. So whenever that runs:
 
 - it sees the variables as `make` and the step have left them;
-- each number that the step computes holds a tripwire, and for the scheduler so does all that `batch` has changed;
-- afterwards a sentry (sentry.py) makes sure that nothing which the step reads has changed.
+- each number that the step computes holds a tripwire, and for the scheduler so does all that `batch` has changed.
+
+Whatever the host's code tells the step shows on the tape (tape.py).
 """
 
 import contextlib
@@ -14,39 +15,37 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any, TypeVar
 
+import numpy as np
 import torch
 
 from meshcut.data import Rows
-from meshcut.frontend.torch import changes, private
-from meshcut.frontend.torch.batch_memory import BatchMemory
-from meshcut.frontend.torch.batches import Batches, DerivedRows
+from meshcut.errors import BrokenRule
+from meshcut.frontend.torch import changes
+from meshcut.frontend.torch.batches import Batches, DerivedRows, Evaluations, shapes_of
 from meshcut.frontend.torch.heap import Place, Snapshot
-from meshcut.frontend.torch.holders import is_meshcuts
+from meshcut.frontend.torch.holders import hash_of_bytes, is_meshcuts
 from meshcut.frontend.torch.overlay import Overlay, wired
+from meshcut.frontend.torch.recorded import Phase
 from meshcut.frontend.torch.recorded_run import RecordedRun
 from meshcut.frontend.torch.recorder import SCHEDULED
 from meshcut.frontend.torch.refusals import Crossing
 from meshcut.frontend.torch.schedule import PROBED_STEPS
-from meshcut.frontend.torch.sentry import Sentry, Watch, large_objects, state_of_tensor
 from meshcut.frontend.torch.session import LEAST_DATASET
 from meshcut.frontend.torch.settings import keeping_settings
-from meshcut.frontend.torch.tensors import TracedTensor
+from meshcut.frontend.torch.tape import TELL_THE_STEP, Tape
 from meshcut.frontend.torch.tripwires import Alarm
+from meshcut.frontend.torch.watch import Watch, state_of_tensor
 
 T = TypeVar("T")
-
-_TELL_THE_STEP = (
-    "The step is compiled once, and would never see that. Put what changes in the batch. A step can also read a "
-    "number from optimizer.param_groups, if the scheduler sets it when it is made and changes it within "
-    f"{PROBED_STEPS} steps."
-)
+_PROBED_BATCHES = 3
+_MANY_CALLS = 10**9
 
 
 class _Fence:
     """Tripwires for the variables that one side changes, which stand there while another side runs."""
 
-    def __init__(self, owner: str, alarm: Alarm, may_be_set: bool = False) -> None:
-        self._owner, self.alarm, self._may_be_set = owner, alarm, may_be_set
+    def __init__(self, owner: str, alarm: Alarm) -> None:
+        self._owner, self.alarm = owner, alarm
         self._places: dict[tuple[int, Any], Place] = {}
 
     def add(self, places: Iterable[Place]) -> None:
@@ -59,7 +58,7 @@ class _Fence:
             with wired(self._places.values(), self.alarm) as assigned:
                 return function()
         finally:
-            if path := self.alarm.path or next(iter(() if self._may_be_set else assigned), None):
+            if path := self.alarm.path or next(iter(assigned), None):
                 reason = f"The job's `{who}` uses `{path}`, which {self._owner} changes. It would never see that."
                 lines = self.alarm.lines or changes.definition_of(source)
                 remedy = "Work the value out from the number of the step, or move this code into the step."
@@ -69,34 +68,40 @@ class _Fence:
 class Wall:
     """Runs the host's code of a job that has been recorded."""
 
-    def __init__(self, recorded_run: RecordedRun) -> None:
+    def __init__(self, recorded_run: RecordedRun, evaluations: Evaluations, is_pure: bool) -> None:
+        """The recordings of a job that `is_pure` are confirmed only for its first batches."""
+        self.is_pure = is_pure
         self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
         self._lock, self._refusal = threading.RLock(), ""
         self._with_flags = {tuple[str, ...](): recorded_run}
         self._of_step = _Fence("the step or an evaluation", Alarm(hears_all_threads=True, tells_shapes=True))
         self._of_batch = _Fence("`batch`", Alarm())
-        self._reset_by_step = _Fence("the step", Alarm(), may_be_set=True)
-        self._batch_memory: dict[Batches, BatchMemory] = {}
+        self._latest: tuple[int, Any] = -1, None
+        """The number of the latest training batch, and that batch as the user's function has returned it."""
         self._moved = recorded_run.variables.moved_tensors()
         """The real tensors that the step has only moved to its device. The host's code gets those, not the copies."""
         self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
         with self.as_recorded():
-            roots = recorded_run.roots()
-            reached = Snapshot(roots)
+            self._tapes = {phase.batches: self._tapes_of(phase, evaluations) for phase in recorded_run.steady}
+            reached = Snapshot(recorded_run.roots())
             for place in reached.numbers.values():
                 self._of_step.add([place] if place.is_variable else reached.places_of(place.group.owner.thing))
             self._of_step.add(recorded_run.recorder.noted + recorded_run.recorder.varying)
-            generators = reached.instances(torch.Generator)
-            reseeded = [each for each in generators if recorded_run.is_reseeded.get(private.identity_of(each))]
             sources = recorded_run.start.batches.function, self._schedule and self._schedule.function
             reached = Snapshot({"batch": [*_behind(sources)]} if recorded_run.memory else {}, most_items=LEAST_DATASET)
             self._of_step.add(recorded_run.memory.outdated_in(reached))
             self._changed_array = recorded_run.memory.watch(reached)
-            repeats = partial(recorded_run.repeats, self._reset_by_step.add)
-            self._sentry = Sentry(roots, repeats, reseeded, recorded_run.recorder.clues)
             reached = self._schedule.snapshot() if self._schedule else Snapshot({})
             self._of_batch.alarm.lengths = reached.lengths()
-            self._of_scheduler = Watch(reached, [*large_objects(reached), *reached.instances(TracedTensor)])
+            self._of_scheduler = Watch(reached)
+
+    def _tapes_of(self, phase: Phase, evaluations: Evaluations) -> dict[Batches, Tape]:
+        """Returns the tapes of a phase's step and evaluations, by their batches."""
+        tapes = {phase.batches: Tape(self.recorded_run, phase, phase.batches, phase.step)}
+        for name, recorded in phase.evaluated.items():
+            function, batches = evaluations[name]
+            tapes[batches] = Tape(self.recorded_run, phase, batches, recorded, function)
+        return tapes
 
     @contextlib.contextmanager
     def as_recorded(self) -> Iterator[None]:
@@ -120,70 +125,127 @@ class Wall:
             return changes.guarded(missing) | (missing & self.recorded_run.special_at_first() & made)
 
     def probe(self, batches: Batches) -> None:
-        """Runs the start of the host's part, so that most jobs which break the rule are refused before they train."""
-        for call, count in ((partial(self.batch, batches), 2), (self.scheduled, PROBED_STEPS * bool(self._schedule))):
-            try:
-                for number in (*range(count), 0):
-                    for leaf in call(number).values():
-                        if isinstance(leaf, Rows):
-                            leaf[:1]
-            except Crossing:
-                raise
-            except Exception:  # The data or the schedule may be short. A run that gets so far will report it.
-                continue
+        """Runs the start of the loop, so that most jobs which break a rule are refused before they train."""
+        with _unless_short():
+            for number in range(_PROBED_BATCHES):
+                after_a_step = self._sample(number)
+                again = self._sample(number) if number == 1 else after_a_step
+                self.confirm_step(number)
+                if again != after_a_step and self._sample(number) == after_a_step:
+                    reason = "The job's `batch` reads a variable that it sets and that the step resets."
+                    remedy = "A batch is also made with no step before it, so work the value out from its number."
+                    raise Crossing("\n".join([reason, *changes.definition_of(batches.function), remedy]))
+        with self.as_recorded():
+            for kind, tape in self._tapes[batches].items():
+                if kind is not batches:
+                    tape.confirm(kind.first, f"{kind.name}({kind.number})")
+        if self._schedule:
+            last = 0
+            with _unless_short():
+                for number in range(PROBED_STEPS):
+                    self.scheduled(last := number)
+            with _unless_short():
+                self.confirm(batches.first, 0, f"step {last + 1} of the schedule", scheduled_to=last)
+            self.scheduled(0, moves=True)
+        with _unless_short():
+            self._require_deaf_to_calls(batches)
 
-    def batch(self, batches: Batches, number: int, steps: int | None = None) -> dict[str, Any]:
-        """Makes a batch, as the eager loop would after so many `steps`, which are by default its number."""
-        run: Callable[..., Any] = partial(self.as_batch, batches, number if steps is None else steps)
+    def _sample(self, number: int) -> list[int]:
+        """Makes a batch, and returns the hashes of its arrays. Of lazy rows it loads one."""
+        leaves = self.batch(number).values()
+        return [hash_of_bytes(np.asarray(leaf[:1] if isinstance(leaf, Rows) else leaf)) for leaf in leaves]
+
+    def _require_deaf_to_calls(self, batches: Batches) -> None:
+        """Refuses a step that would change once `batch` has counted its own calls. A new process would count from 0."""
+        snapshots = []
+        for _ in range(2):
+            self._sample(0)
+            with self.as_recorded():
+                snapshots.append(Snapshot(self.recorded_run.roots(), most_items=LEAST_DATASET))
+        found = snapshots[0].changes_until(snapshots[1])
+        counts = [new for old, new in found if new.is_variable and {type(old.was), type(new.was)} <= {int, float}]
+        if counts:
+            later = Overlay.of((each.group.holder, each.key, each.was + _MANY_CALLS) for each in counts)
+            with self.as_recorded(), later.shown():
+                self._tapes[batches][batches].confirm(batches.first, "a later call of `batch`, which counts its calls,")
+
+    def batch(self, step: int) -> dict[str, Any]:
+        """Makes a training batch, with the schedule's leaves."""
+        with self._lock:
+            scheduled = self.scheduled(step)
+            batch, arrays = self._make(self.recorded_run.phase_of(step).batches, step, step)
+            self._latest = step, batch
+        return scheduled | arrays
+
+    def evaluation_batch(self, kinds: Iterable[Batches], number: int, steps: int) -> dict[str, Any]:
+        """Makes a batch to evaluate on after so many `steps`. Its function was recorded for some `kinds` of shapes."""
+        kinds = list(kinds)
+        batch, arrays = self._make(kinds[0], number, steps)
+        if self.is_pure and number >= _PROBED_BATCHES:
+            return arrays
+        tapes = self._tapes[self.recorded_run.phase_of(max(steps - 1, 0)).batches]
+        with self.as_recorded(), self._refusing_for_good():
+            if kind := next((each for each in kinds if each in tapes and each.shapes == shapes_of(arrays)), None):
+                tapes[kind].confirm(batch, f"{kind.name}({number})")
+        return arrays
+
+    def _make(self, batches: Batches, number: int, steps: int) -> tuple[Any, dict[str, Any]]:
+        """Makes a batch as the eager loop would after so many `steps`. Returns it, and its arrays."""
+        run: Callable[..., Any] = partial(self.as_batch, batches, steps)
 
         def guarded(rows: Rows) -> Rows:
             return DerivedRows(rows, lambda span: run(lambda: rows[span]))
 
-        phase = next((each for each in self.recorded_run.steady if each.batches is batches), None)
-        if phase and batches not in self._batch_memory:
-            inputs = self.recorded_run.recorder.inputs
-            self._batch_memory[batches] = BatchMemory(phase, inputs, lambda other: run(partial(batches.raw, other)))
-        self._sentry.clues.doubt()
-        arrays = run(partial(batches, number))
-        if phase:
-            self._batch_memory[batches].require_harmless(arrays)
-        return {name: guarded(leaf) if isinstance(leaf, Rows) else leaf for name, leaf in arrays.items()}
+        batch, arrays = run(partial(batches.make, number))
+        return batch, {name: guarded(leaf) if isinstance(leaf, Rows) else leaf for name, leaf in arrays.items()}
+
+    def confirm_step(self, step: int) -> None:
+        """Refuses a step for whose own batch Python would not do what was recorded."""
+        with self._lock:
+            if self._latest[0] != step:
+                self.batch(step)
+            with self._refusing_for_good():
+                self.confirm(self._latest[1], step, f"batch({step})")
+
+    def confirm(self, batch: Any, step: int, label: str, scheduled_to: int | None = None) -> None:
+        """Does the same for any batch, which errors call `label`."""
+        if self.is_pure and step >= _PROBED_BATCHES:
+            return
+        batches = self.recorded_run.phase_of(step).batches
+        with self._lock:
+            position = step if scheduled_to is None else scheduled_to
+            if self._schedule and self._schedule.position != position:
+                self.scheduled(position, moves=True)
+            with self.as_recorded():
+                self._tapes[batches][batches].confirm(batch, label)
 
     def as_batch(self, batches: Batches, steps: int, read: Callable[[], T]) -> T:
         """Calls a function that reads the data, under the rules for a batch that follows so many steps."""
         return self._run(batches.name, steps, partial(self._apart_from_scheduler, read), batches.function)
 
-    def scheduled(self, step: int) -> dict[str, Any]:
-        """Returns the leaves that the schedule adds to a batch."""
+    def scheduled(self, step: int, moves: bool = False) -> dict[str, Any]:
+        """Returns the leaves that the schedule adds to a batch. If it `moves`, the scheduler is then at that step."""
         if not (schedule := self._schedule):
             return {}
         with self._lock:
-            if schedule.has_passed(step):
+            if schedule.has_passed(step, moves):
                 with self.as_recorded(), self.recorded_run.after(0).variables.shown():
                     schedule.restart()
-            call = partial(self._of_batch.run, "schedule", partial(schedule, step), schedule.function)
+            call = partial(self._of_batch.run, "schedule", partial(schedule, step, moves), schedule.function)
             settings = self._run("schedule", step, call, schedule.function)
         return {SCHEDULED + name: value for name, value in settings.items()}
 
-    def require_unchanged(self) -> None:
-        """Refuses a step for which the caller of an open run has set a variable."""
-        with self.as_recorded():
-            self._sentry.clues.doubt()
-            self._require_unchanged("Code outside the step")
-
     def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
-        with self.as_recorded(), self._refusing_for_good():
-            with self.recorded_run.after(steps).variables.shown(), Overlay.of(self._moved).shown():
-                fenced = partial(self._reset_by_step.run, who, function, source)
-                with keeping_settings(who, source):
-                    result = self._of_step.run(who, fenced, source) if steps else function()
-                if place := self._changed_array():
-                    raise changes.refusal_of_shared(place.path, f"`{who}`", source)
-                for (holder, key, _), state in zip(self._moved, self._states_of_moved, strict=True):
-                    if not torch.is_tensor(now := holder.read().get(key)) or state_of_tensor(now) != state:
-                        reason = f"The job's `{who}` changes `{key}`, which the step reads."
-                        raise Crossing("\n".join([reason, *changes.definition_of(source), _TELL_THE_STEP]))
-            self._require_unchanged(f"The job's `{who}`, or other code outside the step,", source)
+        variables = self.recorded_run.after(steps).variables
+        with self.as_recorded(), self._refusing_for_good(), variables.shown(), Overlay.of(self._moved).shown():
+            with keeping_settings(who, source):
+                result = self._of_step.run(who, function, source) if steps else function()
+            if place := self._changed_array():
+                raise changes.refusal_of_shared(place.path, f"`{who}`", source)
+            for (holder, key, _), state in zip(self._moved, self._states_of_moved, strict=True):
+                if not torch.is_tensor(now := holder.read().get(key)) or state_of_tensor(now) != state:
+                    reason = f"The job's `{who}` changes `{key}`, which the step reads."
+                    raise Crossing("\n".join([reason, *changes.definition_of(source), TELL_THE_STEP]))
         return result
 
     @contextlib.contextmanager
@@ -205,14 +267,16 @@ class Wall:
             self._of_batch.add(self._of_scheduler.changed_variables())
         return result
 
-    def _require_unchanged(self, who: str, source: Any = None) -> None:
-        if stale := self._sentry.find_stale():
-            lines = stale.lines or changes.definition_of(source)
-            reason = f"{who} changes `{stale.path}`, which the step or an evaluation reads."
-            if stale.is_clue:
-                lines = changes.definition_of(self.recorded_run.recorder.session.code.step)
-                reason = f"The step or an evaluation uses `{stale.path}`, and now computes something else with it."
-            raise Crossing("\n".join([reason, *lines, _TELL_THE_STEP]))
+
+@contextlib.contextmanager
+def _unless_short() -> Iterator[None]:
+    """The data or the schedule may end early. A run that gets so far will report it."""
+    try:
+        yield
+    except BrokenRule:
+        raise
+    except Exception:
+        return
 
 
 def _behind(source: Any, depth: int = 4) -> Iterator[Any]:

@@ -54,6 +54,8 @@ class Request(msgspec.Struct):
     step: int
     reading: tuple[str, Cursor] | None = None
     """The key and the cursor of the reading for which the batch is asked for, if there is one."""
+    is_trained_on: bool = False
+    """Whether workers will take a step on the batch, as they do not on an audit's."""
 
 
 class Reply(msgspec.Struct):
@@ -78,6 +80,8 @@ class RemoteJob:
 
     def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
         self._channel = rpc.connect_blocking(address, secret, Reply | bytes, BATCH_TIMEOUT_S)
+        self.feeds_workers = False
+        """Whether the caller has to confirm the step of each batch (`Job.confirm_step`)."""
         self._held_at = -math.inf
 
     @property
@@ -87,7 +91,7 @@ class RemoteJob:
 
     def batch(self, step: int) -> dict[str, np.ndarray]:
         """Fetches a training batch."""
-        return self._fetch(Request("batch", step))
+        return self._fetch(Request("batch", step, is_trained_on=self.feeds_workers))
 
     def eval_batch(self, step: int) -> dict[str, np.ndarray]:
         """Fetches an evaluation batch."""
@@ -228,7 +232,7 @@ def _make(job: Job, request: Request, readings: Readings) -> Reply:
     placing = readings.of(*request.reading).batch(request.step) if request.reading else contextlib.nullcontext()
     with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as made:
         arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
-        if request.function == "batch" and request.reading and job.confirm_step:
+        if request.is_trained_on and request.reading and job.confirm_step:
             job.confirm_step(request.step)
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
     return Reply(leaves, reached=made.reached() if made else Reached())

@@ -1,0 +1,223 @@
+"""Whatever changes a step's arithmetic stops the run at that very step, and whatever does not is allowed."""
+
+import ctypes
+import gc
+import logging
+import os
+import sys
+import threading
+from functools import partial
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+torch = pytest.importorskip("torch")
+from torch.utils.checkpoint import checkpoint  # noqa: E402
+
+import meshcut.torch  # noqa: E402
+from meshcut import BadInput, Evaluation  # noqa: E402
+from meshcut.frontend.torch.values import Call  # noqa: E402
+from tests.torch import stateful_jobs  # noqa: E402
+from tests.torch.eager_loop import initial_state  # noqa: E402
+from tests.torch.stateful_jobs import after, batch  # noqa: E402
+from tests.torch.test_python_state import built, caller  # noqa: E402
+
+LATE = 40
+LIBC = ctypes.CDLL(None)
+
+
+def first_refused(job):
+    for number in range(LATE + 5):
+        try:
+            job.batch(number)
+            job.confirm_step(number)
+        except BadInput:
+            return number
+    return None
+
+
+def with_a_late_flag(step, **given):
+    """Returns a job whose `step` takes a fourth argument, which is true only for batch `LATE`."""
+    now = SimpleNamespace(n=0)
+    sets = after(lambda n: setattr(now, "n", n))
+    return built(step=lambda *arguments: step(*arguments, now.n == LATE), batch=sets, **given)
+
+
+def with_extras():
+    model, optimizer = stateful_jobs.make()
+    model.table, model.count, model.last = torch.ones(2), 0, torch.zeros(2)
+    return model, optimizer
+
+
+BEFORE_THE_UPDATE = {
+    "rate": lambda model, optimizer: optimizer.param_groups[0].update(lr=0.01),
+    "momentum": lambda model, optimizer: optimizer.param_groups[0].update(momentum=0.5),
+    "frozen": lambda model, _: model.bias.requires_grad_(False),
+    "hook": lambda model, _: model.bias.register_hook(torch.neg),
+    "precision": lambda *_: setattr(torch.backends.cuda.matmul, "fp32_precision", "tf32"),
+    "error": lambda *_: 1 / 0,
+}
+AFTER_THE_UPDATE = {
+    "weight": lambda model: model.bias.data.zero_(),
+    "data": lambda model: setattr(model.bias, "data", model.last),
+    "constant": lambda model: model.table.zero_(),
+    "counter": lambda model: setattr(model, "count", 0),
+    "kept_tensor": lambda model: setattr(model, "last", model.table),
+    "dropped_tensor": lambda model: setattr(model, "last", None),
+    "check": lambda model: torch._assert_async(model.bias.sum() > 0),
+}
+
+
+@pytest.mark.parametrize("name", [None, *BEFORE_THE_UPDATE, *AFTER_THE_UPDATE])
+def test_a_late_step_that_does_anything_else_is_the_first_to_be_refused(name, request):
+    def step(model, optimizer, x, is_late):
+        if is_late and name in BEFORE_THE_UPDATE:
+            BEFORE_THE_UPDATE[name](model, optimizer)
+        metrics = stateful_jobs.step(model, optimizer, x, (model.table + model.last).sum() * 0.9**model.count)
+        model.count, model.last = model.count + 1, model.bias.detach() * 2
+        if is_late and name in AFTER_THE_UPDATE:
+            AFTER_THE_UPDATE[name](model)
+        return metrics
+
+    matmul = torch.backends.cuda.matmul
+    request.addfinalizer(partial(setattr, matmul, "fp32_precision", matmul.fp32_precision))
+    assert first_refused(with_a_late_flag(step, make=with_extras)) == (LATE if name else None)
+
+
+@pytest.mark.parametrize("use_reentrant", [False, True])
+def test_a_recomputation_with_dropout_is_followed(use_reentrant):
+    def step(model, optimizer, x, is_late):
+        layer = lambda x: torch.nn.functional.dropout(model(x).tanh(), 0.2 if is_late else 0.1).repeat(1, 2)
+        x = x.requires_grad_() * 2
+        for _ in range(2):
+            x = checkpoint(layer, x, use_reentrant=use_reentrant)
+        return stateful_jobs.step(model, optimizer, x)
+
+    assert first_refused(with_a_late_flag(step)) == LATE
+
+
+def test_a_result_of_an_earlier_step_is_not_taken_for_the_same_formula_of_this_one():
+    def step(model, optimizer, x, is_late):
+        doubled = cache[0] if cache else x * 2
+        cache.extend([doubled] * is_late)
+        return stateful_jobs.step(model, optimizer, doubled)
+
+    cache = []
+    assert first_refused(with_a_late_flag(step)) == LATE + 1
+
+
+def test_a_compiled_variable_is_watched_at_every_step(tmp_path):
+    file = os.open(tmp_path / "position", os.O_CREAT | os.O_RDWR)
+    moves = after(lambda n: LIBC.lseek(file, n, os.SEEK_SET))
+    assert first_refused(built(factor=lambda: 1 + (LIBC.lseek(file, 0, os.SEEK_CUR) == LATE), batch=moves)) == LATE
+
+
+def test_a_counter_that_no_snapshot_finds_is_counted_on(tmp_path):
+    """The recordings call the step too, so the run stops a little early."""
+    file = os.open(tmp_path / "position", os.O_CREAT | os.O_RDWR)
+    assert LATE - 5 < first_refused(built(factor=lambda: 1 + (LIBC.lseek(file, 1, os.SEEK_CUR) == LATE))) < LATE
+
+
+def test_rows_that_are_loaded_late_count_for_their_own_step():
+    now = SimpleNamespace(weight=1)
+    read = lambda _, index: setattr(now, "weight", 1 + (index >= 8 * LATE)) or batch(0)[0]
+    dataset = type("Dataset", (), {"__len__": lambda _: 999, "__getitem__": read})()
+    (job := built(factor=lambda: now.weight, batch=dataset, batch_size=8)).batch(LATE)[""][:]
+    with pytest.raises(BadInput, match=r"now\.weight"):
+        job.confirm_step(LATE)
+
+
+def test_a_step_may_not_read_a_count_of_the_calls_of_batch():
+    seen = {"calls": 0}
+    counts = after(lambda _: seen.update(calls=seen["calls"] + 1))
+    with pytest.raises(BadInput, match=r"(?s)counts its calls.*seen\[calls\].*test_tape.py:\d+"):
+        initial_state(built(factor=lambda: 1 + (seen["calls"] > 5000), batch=counts))
+
+
+def test_a_generator_that_batch_seeds_for_the_step_is_refused():
+    shared = torch.Generator()
+    with pytest.raises(BadInput, match="computes something else"):
+        initial_state(built(factor=lambda: torch.rand((), generator=shared), batch=after(shared.manual_seed)))
+
+
+def test_an_evaluation_is_confirmed_for_each_of_its_batches():
+    batches = [{"x": batch(0), "name": f"row {n}", "task": "qa" if n != 5 else "nli"} for n in range(7)]
+    evaluate = lambda model, given: {"mean": model(given["x"]).mean() * len(given["task"])}
+    (job := built(evaluations={"all": Evaluation(evaluate, batches)})).batch_of_set("all", 4)
+    with pytest.raises(BadInput, match=r"batch\(5\)"):
+        job.batch_of_set("all", 5)
+
+
+def test_an_evaluation_that_reads_what_batch_sets_is_refused_before_training():
+    now = SimpleNamespace(n=0)
+    given = {"evaluate": lambda *_: {"step": now.n}, "eval_batch": batch}
+    with pytest.raises(BadInput, match=r"now\.n"):
+        initial_state(built(batch=after(lambda n: setattr(now, "n", n)), **given))
+
+
+def test_a_pure_job_is_checked_only_at_its_start():
+    now = SimpleNamespace(n=0)
+    given = {"batch": after(lambda n: setattr(now, "n", n)), "pure": True}
+    assert first_refused(built(factor=lambda: 1 + (now.n == LATE), **given)) is None
+    assert first_refused(built(factor=lambda: 1 + now.n, **given)) == 1
+
+
+def test_a_called_function_sees_a_compiled_variable(tmp_path):
+    file, call = os.open(tmp_path / "position", os.O_CREAT | os.O_RDWR), caller(built())[0]
+    function = lambda _, x: x * LIBC.lseek(file, 0, os.SEEK_CUR)
+    assert [LIBC.lseek(file, n, os.SEEK_SET) and call(function, torch.ones(())) for n in (1, 2, 1)] == [1, 2, 1]
+
+
+def test_only_other_threads_print_and_log_during_a_rerun(capsys, caplog):
+    def factor():
+        print("own")
+        logging.getLogger(__name__).warning("own")
+        (thread := threading.Thread(target=sys.stdout.write, args=["other"])).start()
+        return thread.join() or 1
+
+    (job := built(factor=factor)).batch(0)
+    capsys.readouterr(), caplog.clear()
+    job.confirm_step(0)
+    assert (capsys.readouterr().out, caplog.text) == ("other", "")
+
+
+def test_a_long_run_keeps_no_more_calls_than_a_short_one():
+    now = SimpleNamespace(n=0)
+    job = built(factor=lambda: [torch.tensor(now.n) * 2, 1][1], batch=after(lambda n: setattr(now, "n", n)))
+    counts = []
+    for steps in (range(5), range(5, 30)):
+        [job.confirm_step(number) for number in steps]
+        gc.collect()
+        counts.append(sum(type(each) is Call for each in gc.get_objects()))
+    assert counts[1] <= counts[0]
+
+
+STALE = """
+import torch, meshcut.torch
+def build(mesh):
+    now = {}
+    step = lambda model, _, x: {"y": model(x) * (1 + (now["n"] >= 12))}
+    batch = lambda n: now.update(n=n) or torch.ones(1)
+    return meshcut.torch.job(mesh, lambda: (torch.nn.Linear(1, 1), None), step, batch)
+"""
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("way", ["file", "object", "open"])
+def test_every_way_to_train_commits_exactly_the_steps_before_a_change(way, tmp_path):
+    (job := tmp_path / "job.py").write_text(STALE)
+    if way != "file":
+        exec(compile(STALE, job, "exec"), variables := {})
+        job = variables["build"]({"data": 1})
+    with pytest.raises(meshcut.MeshcutError, match=r"batch\(12\).*now\[n\]"):
+        if way == "open":
+            with meshcut.open(job, run_dir=tmp_path / "run") as run:
+                for number in range(20):
+                    run.step()
+                    number == 11 and run.commit()
+        else:
+            meshcut.train(job, mesh={"data": 1}, steps=20, run_dir=tmp_path / "run")
+    meshcut.export(tmp_path / "run", kept := tmp_path / "kept.safetensors")
+    assert load_file(kept)["steps"] == np.int32(12)
