@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import time
 from pathlib import Path
 
 import numpy as np
@@ -11,10 +12,12 @@ import pytest
 
 import meshcut
 from meshcut.data import Examples, Feed
+from meshcut.rpc import Secret
 from tests.runtime import feed_job
 from tests.runtime.commands import Command, eventually, files_of, train
 from tests.runtime.test_other_data import second_machine
 from tests.support.feeds import Run
+from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
 
@@ -90,6 +93,38 @@ def test_two_machines_take_over_the_lanes_of_one_and_give_them_back(tmp_path):
     with second_machine(tmp_path, tmp_path) as flags:
         inputs_of(start(tmp_path / "run", 80, *flags, workers=2))
     assert inputs_of(start(tmp_path / "run", 100, workers=2)) == undisturbed(PLAIN, 100)
+
+
+def test_a_run_that_shrinks_grows_and_loses_its_loaders_keeps_its_batches(tmp_path):
+    Secret.generate().write(tmp_path / "secret")
+    run_dir, address = tmp_path / "run", f"127.0.0.1:{free_ports(1)}"
+    shared = "--coordinators", address, "--secret-file", tmp_path / "secret"
+
+    def agent(name):
+        return Command("agent", *shared, "--workers=1", f"--machine={name}", run_dir=run_dir)
+
+    def go_on(workers):
+        """Waits for 100 more steps on a mesh, which is more than the loaders have made ahead."""
+        eventually(lambda: [2, *(event["mesh"]["data"] for event in run.events("resized"))][-1] == workers)
+        began_at = time.time()
+        eventually(lambda: len(run.events("step", began_at)) > 100 or run.process.poll())
+
+    flags = "--listen", address, "--workers=0", "--min-workers=1", "--shrink-after=0", "--commit-every=7"
+    with start(run_dir, 100_000, *shared, *flags, workers=2) as run, agent("a") as staying:
+        with agent("b"):
+            go_on(2)
+        go_on(1)
+        workers = {event["pid"] for event in run.events("worker_started")}
+        for process in staying.family():  # These are the loader and any standby worker.
+            if process.pid not in workers and process.ppid() != staying.process.pid and not process.children():
+                process.kill()
+        go_on(1)
+        with agent("b"):
+            go_on(2)
+            run.process.terminate()
+            run.result(143)
+        expected = undisturbed(PLAIN, max(event["step"] for event in run.events("step")))
+        assert all(event["metrics"]["inputs"] == expected[event["step"]] for event in run.events("step"))
 
 
 def test_a_changed_source_is_refused_then_placed_and_its_steps_can_be_replayed_and_evaluated(tmp_path):
