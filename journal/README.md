@@ -172,6 +172,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 ## Keeping to what was given
 
 - [A feed with a cursor, in place of probes](feed.md)
+- [Taking data as people have it: DataLoaders, Hugging Face and Grain](sources.md)
 - [The place in the data, as the probes found it](places.md)
 - [One way in for every batch](one-feed.md)
 - [A job runs in a copy, and a job object on its caller's thread](project-copy.md)
