@@ -159,8 +159,20 @@ def test_open_and_train_take_turns_on_a_feed(tmp_path):
     assert inputs_of(start(tmp_path / "run", 50, workers=2)) == expected
 
 
-def test_check_takes_a_feed_through_a_change_of_shapes():
-    assert meshcut.check(feed_job.build({"data": 2}, '{"0": [1, 4, 8], "3": [1, 8, 4]}')).passed
+def test_check_takes_a_feed_through_a_change_of_shapes_that_is_too_far_off_to_read_up_to():
+    assert meshcut.check(feed_job.build({"data": 2}, '{"0": [1, 4, 8], "1000000000": [1, 8, 4]}')).passed
+
+
+def test_check_gives_eager_pytorch_the_same_batches_after_a_change_of_shapes():
+    torch = pytest.importorskip("torch")
+    import meshcut.torch
+
+    def make():
+        model = torch.nn.Linear(1, 1)
+        return model, torch.optim.SGD(model.parameters(), lr=0.1)
+
+    feed = feed_job.feed('{"0": [1, 4, 8], "500": [1, 8, 4]}')
+    assert meshcut.check(meshcut.torch.job({"data": 2}, make, lambda *given: {"x": given[2]["inputs"]}, feed)).passed
 
 
 def test_a_fork_after_given_batches_goes_on_as_a_resume_does(tmp_path):

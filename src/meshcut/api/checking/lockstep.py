@@ -25,6 +25,7 @@ from meshcut.api.checking.reference import Reference
 from meshcut.api.checking.variants import with_float32_sums
 from meshcut.backends.executable import LAST_BATCH, SET_PREFIX, Leaf, is_evaluation
 from meshcut.compiler import Compiled
+from meshcut.data.placing import for_shapes
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.jaxprs import type_of
 from meshcut.frontend.jax.retracing import with_checked_batches
@@ -218,7 +219,7 @@ def _batch(make_batch: Callable[[int], Any], step: int, leaves: Sequence[Leaf]) 
     def loaded(leaf: Any) -> Any:
         return leaf if isinstance(leaf, jax.Array) or np.isscalar(leaf) else np.asarray(leaf).copy()
 
-    with user_code(f"making batch {step}"):
+    with user_code(f"making batch {step}"), for_shapes():  # No stream is read up to a late change of shapes.
         batch = jax.tree.map(loaded, make_batch(step))
     arrays = zip(named_leaves(batch), _arrays(batch), strict=True)
     found = {name: (array.shape, array.dtype.name) for name, array in arrays}

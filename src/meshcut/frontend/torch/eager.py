@@ -15,6 +15,7 @@ import jax
 import numpy as np
 import torch
 
+from meshcut.data.placing import for_shapes
 from meshcut.frontend.torch import devices, kernels, private, wide
 from meshcut.frontend.torch.batches import Batches, Evaluations, deliver, leaves_of
 from meshcut.frontend.torch.dtypes import array_of, tensor_of
@@ -121,7 +122,8 @@ class _Loop:
                 tensor.data.copy_(value)  # Only then, because an expanded tensor cannot be written.
         if not evaluate:
             self._schedule_for(request.number)
-        batch = deliver(batches.raw(request.number))
+        with for_shapes():  # `check` makes the job's own batches in the same way.
+            batch = deliver(batches.raw(request.number))
         before = session.snapshot({"evaluation": evaluate})
         session.restart_generators(before.instances(torch.Generator))
         self._cuda.reset()
