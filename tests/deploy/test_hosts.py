@@ -167,7 +167,7 @@ def test_a_second_submission_is_refused_while_the_first_ones_hosts_still_compile
 def test_a_second_submission_is_refused_although_neither_can_write_to_the_hosts_directory(tmp_path, monkeypatch):
     (ssh := tmp_path / "ssh").write_text('shift $(($# - 1)); SSH_CONNECTION="- - 127.0.0.1 -" exec sh -c "$1"')
     hosts, run_dir = parse_hosts("a", f"sh {ssh}", sys.executable), str(tmp_path / "run")
-    found = dataclasses.replace(survey.Survey.take(hosts, run_dir, [], None), is_own_here=False)
+    found = dataclasses.replace(survey.Survey.take(hosts, run_dir, None), is_own_here=False)
     monkeypatch.setattr(survey.Survey, "take", lambda *_: found)
     run = Submission(run_dir, [], "native", 1, 1, 1 << 30)
     first, second = (Launch(Wishes(hosts, run_dir)) for _ in range(2))
