@@ -1,8 +1,8 @@
 """What a Feed's batches hold, and what it reads to make them."""
 
 import collections
+import random
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -174,17 +174,38 @@ def test_shuffles_follow_the_runs_seed(tmp_path):
     assert len({str(Run(x).train(lambda: Feed(in_lanes(shuffle=True), None, 8), 1).rows()) for x in (0, 1, 1)}) == 2
 
 
-def test_a_commit_has_room_for_the_cursor_whatever_the_streams_save(monkeypatch):
-    monkeypatch.setattr(cursor, "MOST_STATE_BYTES", 40)
-    monkeypatch.setattr(cursor, "MOST_EARLIER_STATE_BYTES", 40)
+def test_a_run_goes_on_rightly_if_a_commit_has_no_room_for_the_streams_states(monkeypatch):
+    monkeypatch.setattr(cursor, "MOST_PACKED_BYTES", 1200)
 
     def build():
-        return Feed(in_lanes(lanes=16), batch_size=640)
+        return Feed(in_lanes(lanes=16), batch_size=1280)
 
     run = Run().train(build, 3).train(build, 4)
-    assert len(set(run.rows())) == 4 * 640
+    assert len(set(run.rows())) == 4 * 1280
     assert not any(place.bookmark for place in run.cursors.now.sources["data"].places.values())
-    assert len(msgspec.json.encode(run.cursors)) < 2000
+
+
+@pytest.mark.parametrize(
+    ("sources", "lanes", "state_bytes"), [(4600, 1, 0), (200, 64, 0), (200, 64, 30), (4, 64, 5000)]
+)
+def test_the_cursors_of_any_feed_that_etcd_admits_fit_in_a_commit(sources, lanes, state_bytes):
+    draws = random.Random(0)
+
+    def place():
+        bookmark = cursor.Bookmark(draws.getrandbits(30), draws.getrandbits(64), draws.randbytes(state_bytes))
+        taken = draws.getrandbits(30)
+        return cursor.Place(10**6, 1, taken, draws.getrandbits(12), taken + 1, draws.getrandbits(64), bookmark)
+
+    def standings():
+        form = cursor.Form(lanes=lanes)
+        return {name: cursor.Standing(len(name), form, {lane: place() for lane in range(lanes)}) for name in names}
+
+    names = [f"source {draws.getrandbits(32)}" for _ in range(sources)]
+    Feed({name: in_lanes(lanes=lanes) for name in names}, batch_size=64).require_room_in_etcd()
+    cursors = cursor.Cursors(1, Cursor(sources=standings()), Cursor(sources=standings()), standings())
+    assert len(cursors.packed()) < cursor.MOST_PACKED_BYTES
+    with pytest.raises(BadInput, match="fewer lanes"):
+        Feed({name: in_lanes(lanes=4096) for name in names}, batch_size=4096).require_room_in_etcd()
 
 
 @pytest.mark.parametrize(

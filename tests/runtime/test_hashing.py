@@ -6,10 +6,12 @@ from unittest import mock
 import ml_dtypes
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from meshcut.backends.executable import Leaf
 from meshcut.checkpoint import digest
 from meshcut.data import Rows
+from meshcut.data.cursor import Form, Place, Reached, Standing
 from meshcut.job import hashing
 from meshcut.runtime.input.block_files import block_of
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, BatchHistory
@@ -86,3 +88,16 @@ def test_features_are_not_disabled_for_a_history_that_may_have_used_them():
     (resumed := BatchHistory()).begin_at(first.to_commit(1))
     assert not resumed.admit(2, {"new": hashes(2, "AVX2"), "old": hashes(2)}, str)
     assert resumed.admit(3, {"new": hashes(3, "AVX2"), "old": hashes(4)}, str) and not resumed.disabled_features
+
+
+@pytest.mark.parametrize("other", [{"fingerprint": 2}, {"seed": 5}, {"places": {0: Place(1, taken=4, digest=9)}}])
+def test_the_leader_admits_no_batch_whose_machines_have_come_to_different_places(other):
+    def hashes(standing):
+        return BatchHashes({(("batch", "x"), 0): 1}, reached=Reached({"web": standing}))
+
+    own, history = Standing(1, Form(lanes=2), {0: Place(1, taken=4, digest=7)}, seed=0), BatchHistory()
+    dispute = history.admit(1, {"a": hashes(own), "b": hashes(replace(own, **other))}, str)
+    assert 'the source "web" has other records on a than on b' in dispute.reason and history.to_commit(1) is None
+    second = replace(own, places={1: Place(1, taken=3)})
+    assert not history.admit(1, {"a": hashes(own), "b": hashes(second)}, str)
+    assert history.to_commit(1).cursors.now.sources["web"].places == own.places | second.places

@@ -90,7 +90,7 @@ class Run:
                 for each in loaders:
                     each.reading.go_on_from(cursors.now)
             elif cursors.step % 5 == 0 or cursors.step == steps:
-                self.cursors = msgspec.json.decode(msgspec.json.encode(cursors.to_store()), type=Cursors)
+                self.cursors = Cursors.unpacked(cursors.packed())
         self.batches += [made[number] for number in sorted(made)]
         return self
 

@@ -7,6 +7,7 @@ A place names the batch at which it holds. So one that nobody has reported on, a
 is still true, and a reader catches up from there.
 """
 
+import zlib
 from collections.abc import Iterable, Mapping
 
 import msgspec
@@ -14,9 +15,11 @@ from msgspec.structs import replace
 
 MOST_CALLED = 4096
 """A commit has room for this many `Called`. A function that keeps making sources loses the oldest."""
-MOST_STATE_BYTES, MOST_EARLIER_STATE_BYTES = 1 << 19, 1 << 16
-"""A commit must fit in one request to etcd. So its cursor keeps no more of the streams' own states than the first of
-these, and the two that serve only for checks no more than the second."""
+MOST_PACKED_BYTES = 900_000
+"""A commit must fit in one request to etcd, with room to spare."""
+PLACE_BYTES, PLACES_A_SOURCE = 64, 2
+"""What a place takes at most in the three packed cursors of a commit, and for how many more a source itself counts."""
+_BOOKMARK_BYTES = 20
 
 
 class Bookmark(msgspec.Struct, frozen=True, array_like=True):
@@ -147,12 +150,12 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
             return self
         return replace(self, sources=self.sources | news, called=furthest([*self.called, *called]))
 
-    def to_store(self, room: int) -> "Cursor":
+    def within(self, room: int) -> "Cursor":
         """Returns the cursor with no more than so many bytes of bookmarks. The smallest ones stay."""
         places = (place for standing in self.sources.values() for place in standing.places.values())
         sizes = sorted(len(place.bookmark.state) for place in places if place.bookmark)
         for size in sizes:
-            room -= size
+            room -= size + _BOOKMARK_BYTES
             if room < 0:
                 return replace(self, sources={name: _without_states(x, size) for name, x in self.sources.items()})
         return self
@@ -185,12 +188,18 @@ class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
         undone = {name: before.get(name) or replace(now.sources[name], places={}) for name in moved}
         return Cursors(step, now, self.first, undone)
 
-    def to_store(self) -> "Cursors":
-        """Returns them with no more bookmarks than a commit has room for."""
-        undone = Cursor(sources=self.undone).to_store(MOST_EARLIER_STATE_BYTES).sources
-        return Cursors(
-            self.step, self.now.to_store(MOST_STATE_BYTES), self.first.to_store(MOST_EARLIER_STATE_BYTES), undone
-        )
+    def packed(self) -> bytes:
+        """Returns what a commit holds. The streams' own states get the room that is left, most of it for `now`."""
+        places = sum(len(standing.places) + PLACES_A_SOURCE for standing in self.now.sources.values())
+        eighth = max(MOST_PACKED_BYTES - PLACE_BYTES * (places + len(self.now.called)), 0) // 8
+        undone = Cursor(sources=self.undone).within(eighth).sources
+        kept = Cursors(self.step, self.now.within(6 * eighth), self.first.within(eighth), undone)
+        return zlib.compress(msgspec.msgpack.encode(kept), 1)
+
+    @staticmethod
+    def unpacked(packed: bytes) -> "Cursors":
+        """Returns the cursors that a commit holds."""
+        return msgspec.msgpack.decode(zlib.decompress(packed), type=Cursors)
 
 
 def find_misread(reports: Mapping[str, Reached]) -> tuple[str, str, str] | None:

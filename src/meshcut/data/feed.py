@@ -15,7 +15,7 @@ import numpy as np
 
 from meshcut.data import packing, placing
 from meshcut.data.adapters import as_source
-from meshcut.data.cursor import Cursor
+from meshcut.data.cursor import MOST_PACKED_BYTES, PLACE_BYTES, PLACES_A_SOURCE, Cursor
 from meshcut.data.mixture import Stage
 from meshcut.data.reader import Draw, Reader
 from meshcut.data.records import detached, hash_record
@@ -99,6 +99,16 @@ class Feed:
     def may_be_ragged(self) -> bool:
         """Whether a collator or a library's dataset decides the shapes of its batches."""
         return bool(self._collate) or any(source.may_be_ragged for source in self.given)
+
+    def require_room_in_etcd(self) -> None:
+        """Refuses a feed with so many places that a commit might not fit in a request to etcd."""
+        lanes = {name: source.lanes for stage in self.stages for name, source in stage.sources.items()}
+        count, most = sum(each + PLACES_A_SOURCE for each in lanes.values()), MOST_PACKED_BYTES // PLACE_BYTES
+        if count > most:
+            raise BadInput(
+                f"The Feed has {len(lanes):,} sources with {sum(lanes.values()):,} lanes in all, and a commit in etcd "
+                f"has room for about {most:,} places. Join some sources, or give them fewer lanes."
+            )
 
     def sources_of(self, name: str | None = None) -> list[Source]:
         """Returns the sources that any stage has under a name, or all of them."""

@@ -123,8 +123,7 @@ class DataRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     corpus: int | None = None
     first_batch: dict[str, int] = {}
     first_row: dict[str, int] = {}
-    cursors: Cursors | None = None
-    """Where the run stands in its data. A commit of an earlier format has only its `places`."""
+    packed_cursors: bytes = b""
     places: OldPlaces = ()
     disabled: tuple[str, ...] = ()
 
@@ -132,7 +131,12 @@ class DataRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     def of(chain: Chain, totals: Totals, cursors: Cursors, disabled: tuple[str, ...] = ()) -> "DataRecord":
         """Returns the record of a chain whose last step had these totals."""
         first = leaves_in(totals, "first_batch"), leaves_in(totals, "first_row")
-        return DataRecord(chain, leaves_in(totals, "batch"), totals.get(CORPUS), *first, cursors, (), disabled)
+        return DataRecord(chain, leaves_in(totals, "batch"), totals.get(CORPUS), *first, cursors.packed(), (), disabled)
+
+    @property
+    def cursors(self) -> Cursors | None:
+        """Where the run stands in its data. A commit of an earlier format has only its `places`."""
+        return Cursors.unpacked(self.packed_cursors) if self.packed_cursors else None
 
     @property
     def disabled_features(self) -> tuple[str, ...]:

@@ -149,7 +149,7 @@ class BatchHistory:
         if step not in self._totals:
             return None
         chain, cursors = self._chains[step]
-        return DataRecord.of(chain, self._totals[step] or self._identity, cursors.to_store(), self.disabled_features)
+        return DataRecord.of(chain, self._totals[step] or self._identity, cursors, self.disabled_features)
 
     def forget_until(self, committed: int) -> None:
         """Forgets the steps that will not be replayed."""
