@@ -135,6 +135,15 @@ def test_the_lanes_of_a_generator_function_agree_on_a_shuffle_of_the_files():
     assert sorted(run.rows("id")) == list(range(8 * ROWS))
 
 
+@pytest.mark.parametrize("change", [{"seed": 1}, {"buffer_size": 20}])
+def test_the_place_is_not_kept_in_another_shuffle(load, change):
+    def build(**options):
+        return feed_of(lambda: load().shuffle(**{"seed": 0, "buffer_size": 16} | options))
+
+    with pytest.raises(BadInput, match="another order"):
+        Run().train(build(), 3).train(build(**change), 6, place={"data": "keep"})
+
+
 def test_a_map_may_draw_from_the_global_generators(load):
     build = feed_of(lambda: load().map(noted).map(lambda _: {"noise": random.random() + np.random.rand()}))
     run = Run().train(build, 120)

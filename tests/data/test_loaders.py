@@ -227,6 +227,15 @@ def test_another_batch_size_goes_on_with_the_next_example(drop_last):
     assert sorted(run.rows("id")) == list(range(26))
 
 
+@pytest.mark.parametrize("change", [{"num_workers": 3}, {"batch_size": 2}])
+def test_the_place_in_an_iterable_is_not_kept_if_its_workers_take_other_turns(change):
+    def build(**options):
+        return job_of(lambda: data.DataLoader(Sharded(), **{"batch_size": 4, "num_workers": 2} | options))
+
+    with pytest.raises(BadInput, match="keep their number"):
+        Run().train(build(), 3).train(build(**change), 6, place={"data": "keep"})
+
+
 def test_another_generator_is_other_data():
     def build(seed):
         return job_of(lambda: data.DataLoader(Noisy(), 4, shuffle=True, generator=seeded(seed)))

@@ -29,6 +29,14 @@ def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int) -> datas
     return own
 
 
+def shuffles_of(dataset: datasets.IterableDataset) -> list[Any]:
+    """Returns what the order of a dataset's shuffles and random mixtures depends on."""
+    return [
+        repr([x.generator.bit_generator.state, x.num_shards, *map(vars(x).get, ("buffer_size", "probabilities"))])
+        for x in filter(_is_random, _nodes(dataset._ex_iterable))
+    ]
+
+
 def require_lanes(dataset: datasets.IterableDataset, lanes: int) -> None:
     """Refuses a dataset whose shards would not add up to its own records."""
     if lanes > dataset.num_shards:

@@ -4,6 +4,7 @@ With workers, each iterates its own copy of the dataset and sees `get_worker_inf
 The stream's state has that of each worker at the start of a turn, and the number of examples since.
 """
 
+import functools
 import itertools
 import pickle
 import warnings
@@ -15,8 +16,9 @@ import msgspec
 import torch
 from torch.utils import data as torch_data
 
+from meshcut.data.cursor import Form
 from meshcut.data.loaders import collated, own_collator, require_repeated
-from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream
+from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, known_shuffles
 from meshcut.data.records import hash_record
 from meshcut.data.samplers import require_plain_loader
 from meshcut.data.seeding import Generators, mixed
@@ -46,6 +48,13 @@ class LoadedStream(Streamed):
     def hash_records(self) -> int:
         """The rest of the records are vouched for by the place."""
         return hash_record([self.hash_of_first()])
+
+    @functools.cached_property
+    def form(self) -> Form:
+        """Several workers take turns, so their number and the batch size decide the order."""
+        loader, order = self._loader, known_shuffles(self._loader.dataset)
+        order += [loader.num_workers, loader.batch_size or 0] if loader.num_workers > 1 else []
+        return Form(lanes=1, shuffle=hash_record(order) if order else 0)
 
     def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
         loader = self._loader

@@ -71,6 +71,15 @@ def is_huggingface_stream(dataset: Any) -> bool:
     return isinstance(dataset, getattr(sys.modules.get("datasets"), "IterableDataset", ()))
 
 
+def known_shuffles(dataset: Any) -> list[Any]:
+    """Returns what a dataset's own shuffles depend on, as far as it tells."""
+    if not is_huggingface_stream(dataset):
+        return []
+    from meshcut.data import huggingface
+
+    return huggingface.shuffles_of(dataset)
+
+
 def for_pass(dataset: Any, passes: int, seed: int, sets_epoch: bool = True) -> Any:
     """Returns the dataset to iterate in a pass. One that keeps its iterator's state in itself is copied."""
     if is_huggingface_stream(dataset):

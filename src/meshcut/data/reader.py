@@ -39,6 +39,8 @@ def carried_over(name: str, place: Place, form: Form, source: Source) -> Place:
         return Place(place.step, place.passes + 1)
     if new.shuffle != form.shuffle and place.taken:
         advice = "Leave it as it was, and add any new files as a second source"
+        if isinstance(source, Streamed) and source.gives_tensors:
+            advice += ". A DataLoader's workers take turns, so keep their number and its batch size too"
         if form.length:
             advice += ". Token files are shuffled in blocks that all their lengths divide, so keep the longest length"
         raise DataFault(

@@ -7,12 +7,13 @@ from fractions import Fraction
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from meshcut.corpus import hash_dataset, is_from_grain
-from meshcut.data.cursor import Cursor, Offset, Place, Standing
+from meshcut.data.cursor import Cursor, Form, Offset, Place, Standing
 from meshcut.data.lanes import CALLED
 from meshcut.data.mixture import Stage
-from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, open_plainly
+from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, known_shuffles, open_plainly
 from meshcut.data.reader import Reader
 from meshcut.data.records import arrays_in, count_rows, digests_of_rows, has_rows, hash_record
 from meshcut.data.seeding import Generators, mixed, seeded
@@ -85,6 +86,15 @@ class Stream(Streamed):
         # The user's own lanes may shuffle the files and then take their share, so all of those need the same seeds.
         own = lane if is_huggingface_stream(self._data) else 0
         return SeededPass(dataset, Generators.of_seed(mixed(seed, passes, own)), state).opened()
+
+    @property
+    def form(self) -> Form:
+        own = super().form
+        return replace(own, shuffle=hash_record([own.shuffle, self._shuffles])) if self._shuffles else own
+
+    @functools.cached_property
+    def _shuffles(self) -> list[Any]:
+        return known_shuffles(self._data)
 
     def hash_corpus(self) -> int:
         """Returns a hash of the records behind the stream, as far as they can be reached without iterating."""
