@@ -31,7 +31,7 @@ class Errands:
         self.is_running = False
         """Whether the caller is inside one of them."""
         self.on_submit: Callable[[], object] = lambda: None
-        self._waiting = queue.SimpleQueue[tuple[Future[Any], Callable[[], Any]]]()
+        self._waiting = queue.Queue[tuple[Future[Any], Callable[[], Any]]]()
 
     def submit(self, function: Callable[[], T]) -> Future[T]:
         """Has the caller call a function when it next waits for Meshcut. If that is interrupted, it is cancelled."""

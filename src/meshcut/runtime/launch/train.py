@@ -242,6 +242,8 @@ def launch(
                 return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
     reporter.start_following(log.run_id)
+    if code := prepared.program.code:
+        reporter.record("project", hash=code.copy_hash, bytes=len(code.archive))
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path, events_dir)
@@ -439,8 +441,6 @@ def _record(
     keep_export_description(storage, prepared, reporter.note)
     if training.from_step is not None:
         last_seen.forget(training.run_dir)
-    if code := prepared.program.code:
-        reporter.record("project", hash=code.copy_hash, bytes=len(code.archive))
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)
