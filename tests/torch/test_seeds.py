@@ -57,6 +57,15 @@ def test_jobs_that_are_built_in_a_row_keep_their_own_seeds():
     assert [outcome(each) for each in jobs] == [outcome(seeded("before", torch.manual_seed, x)) for x in (1, 2)]
 
 
+def test_each_command_sees_the_seed_and_the_variables_of_its_time():
+    scale = [1]
+    made, seen = job(step=lambda model, _, x: {"mask": x * scale[0]}), set()
+    for scale[0] in (1, 2):
+        torch.manual_seed(scale[0])
+        seen.update(outcome(made.for_a_command()))
+    assert len(seen) == 4
+
+
 def test_a_seed_at_the_start_of_make_replaces_an_earlier_one():
     assert len({(torch.manual_seed(seed), outcome(job(lambda: torch.manual_seed(7))))[1] for seed in (1, 2)}) == 1
 

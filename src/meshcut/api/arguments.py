@@ -28,7 +28,9 @@ def resolve_job(
 ) -> Job:
     """Returns the job, after building it if it is a file."""
     sizes = resolve_mesh(job, mesh, devices, settings, options, is_imported)
-    return load_job(job_spec(job, settings, options, is_imported), sizes) if is_file(job) else Job.like(job, sizes)
+    if is_file(job):
+        return load_job(job_spec(job, settings, options, is_imported), sizes)
+    return Job.like(job, sizes).for_a_command()
 
 
 def resolve_mesh(

@@ -102,6 +102,8 @@ class Job:
     """Does the slow work that a front end's first batch would, and reads no data. A loader calls it while it waits."""
     read_data: Callable[[Callable[[], Any]], Any] | None = None
     """Calls a function that reads the job's sources, among the settings that a front end gives to `batch`."""
+    afresh: Callable[["Job"], "Job"] | None = None
+    """Takes this job, and returns it without what a front end has recorded for an earlier command."""
     seeds: Callable[[], Sequence[int]] | None = None
     """Returns the seeds that the job's own code has set, such as PyTorch's. They change the key that `init` gets."""
     confirm_step: Callable[[int], None] | None = None
@@ -146,6 +148,10 @@ class Job:
         """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
         own, *of_set = name.split("/")
         return self.evaluations[of_set[0]].evaluate if of_set else getattr(self, own)
+
+    def for_a_command(self) -> "Job":
+        """Returns the job as its code is now, since the caller may have changed a variable or a seed."""
+        return self.afresh(self) if self.afresh else self
 
     def first_key(self, seed: int) -> jax.Array:
         """Returns the key that `init` gets in a run with this seed."""

@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from typing import Any, TypeVar
 
@@ -92,46 +92,59 @@ def job(
             raise BadInput(f"The job's `{name}` is a {type(function).__name__}. Make it a function.")
     make_batch = as_feed(as_batch_function(batch, batch_size, shuffle, "batch"))
     batch_size = batch_size.get(0) if isinstance(batch_size, Mapping) else batch_size
-    eval_batches = None
-    if eval_batch is not None:
-        eval_batches = Batches(as_batch_function(eval_batch, batch_size, False, "eval_batch"), "eval_batch")
+    make_eval_batch = None if eval_batch is None else as_batch_function(eval_batch, batch_size, False, "eval_batch")
     require_evaluations(evaluations or {})
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
     preprocessing = Preprocessing(tokenizer, {"code": (make, step, batch)})
-    it = _Translation(Code(make, step, schedule, evaluate), preprocessing, pure)
-    if evaluate and eval_batches:
-        it.evaluations["evaluate"] = evaluate, eval_batches
-    sets = {name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()}
-    original = EagerPyTorch(it.code, Batches(make_batch, "batch"), it.evaluations, lambda: it.program(0).dtypes)
+    seeds = SeedsOfJob()
 
-    def for_shapes(number: int) -> Job:
-        program = partial(it.program, number)
-        return Job(
-            mesh,
-            init=lambda key: program().init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
-            init_reading=lambda key, read: program().init(key, read),
-            batch=Through(make_batch, it.batch),
-            step=lambda state, batch: program().step(state, batch),
-            evaluate=(lambda state, batch: program().evaluate("evaluate", state, batch)) if evaluate else None,
-            eval_batch=(lambda steps: it.wall.evaluation_batch([eval_batches], steps, steps)) if eval_batches else None,
-            evaluations={name: with_program(program) for name, with_program in sets.items()},
-            batch_rules=batch_rules or {},
-            original=original,
-            model_folder=it.model_folder,
-            dialect=TorchDialect(lambda: it.wall),
-            for_shapes=for_shapes,
-            prepare_batches=it.prepare_batches,
-            read_data=it.read_data,
-            confirm_step=lambda step: it.wall.confirm_step(step),
-            seeds=lambda: it.wall.recorded_run.seeds,
-            **{"decode": getattr(tokenizer, "decode", None), **options},
-        )
+    def translated() -> Job:
+        it = _Translation(Code(make, step, schedule, evaluate), preprocessing, seeds, pure)
+        eval_batches = Batches(make_eval_batch, "eval_batch") if make_eval_batch else None
+        if evaluate and eval_batches:
+            it.evaluations["evaluate"] = evaluate, eval_batches
+        sets = {name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()}
+        original = EagerPyTorch(it.code, Batches(make_batch, "batch"), it.evaluations, lambda: it.program(0).dtypes)
 
-    first = for_shapes(0)
-    it.shapes += [Batches(make_batch, "batch", number) for number in (0, *first.shape_changes)]
-    return first
+        def for_shapes(number: int) -> Job:
+            program = partial(it.program, number)
+            return Job(
+                mesh,
+                init=lambda key: program().init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
+                init_reading=lambda key, read: program().init(key, read),
+                batch=Through(make_batch, it.batch),
+                step=lambda state, batch: program().step(state, batch),
+                evaluate=(lambda state, batch: program().evaluate("evaluate", state, batch)) if evaluate else None,
+                eval_batch=(lambda n: it.wall.evaluation_batch([eval_batches], n, n)) if eval_batches else None,
+                evaluations={name: with_program(program) for name, with_program in sets.items()},
+                batch_rules=batch_rules or {},
+                original=original,
+                model_folder=it.model_folder,
+                dialect=TorchDialect(lambda: it.wall),
+                for_shapes=for_shapes,
+                prepare_batches=it.prepare_batches,
+                read_data=it.read_data,
+                confirm_step=lambda step: it.wall.confirm_step(step),
+                afresh=lambda given: _afresh(given, first, translated()) if it.is_recorded else given,
+                seeds=lambda: it.wall.recorded_run.seeds,
+                **{"decode": getattr(tokenizer, "decode", None), **options},
+            )
+
+        first: Job = for_shapes(0)
+        it.shapes += [Batches(make_batch, "batch", number) for number in (0, *first.shape_changes)]
+        return first
+
+    return translated()
+
+
+def _afresh(given: Job, first: Job, fresh: Job) -> Job:
+    """Returns a copy of the job `first` with the functions of a `fresh` one, unless the user has replaced any."""
+    names = [name for name, value in vars(first).items() if callable(value)] + ["original", "dialect", "evaluations"]
+    if any(getattr(given, name) is not getattr(first, name) for name in names):
+        return given
+    return replace(given, **{name: getattr(fresh, name) for name in names})
 
 
 @dataclass(frozen=True, eq=False)
@@ -147,8 +160,8 @@ class _OfProgram(Evaluation):
 class _Translation:
     """Records the user's code when it is first needed."""
 
-    def __init__(self, code: Code, tokenizer: Preprocessing, is_pure: bool) -> None:
-        self.code, self._tokenizer, self._seeds = code, tokenizer, SeedsOfJob()
+    def __init__(self, code: Code, tokenizer: Preprocessing, seeds: SeedsOfJob, is_pure: bool) -> None:
+        self.code, self._tokenizer, self._seeds = code, tokenizer, seeds
         self._is_pure, self.shapes = is_pure, list[Batches]()
         """The batch function, once for each of its shapes."""
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
@@ -218,6 +231,10 @@ class _Translation:
         with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
             recorded_run = RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make())
             return Wall(recorded_run, self.evaluations, self._is_pure)
+
+    @property
+    def is_recorded(self) -> bool:
+        return "wall" in vars(self)
 
     def prepare_batches(self) -> None:
         _ = self.wall

@@ -5,7 +5,6 @@ so a resume goes on with the key that was saved.
 """
 
 import contextlib
-import itertools
 import sys
 from collections.abc import Iterator
 from typing import Any
@@ -45,15 +44,15 @@ def keeping_seeds() -> Iterator[None]:
 class SeedsOfJob:
     """The seeds that hold when a job's `make` is called."""
 
-    _serials, _newest = itertools.count(), -1
+    _of_newest_job: Seeds = ()
 
     def __init__(self) -> None:
-        self._at_creation = given_seeds()
-        self._serial = SeedsOfJob._newest = next(self._serials)
+        self._at_creation = SeedsOfJob._of_newest_job = given_seeds()
 
     def before_make(self) -> Seeds:
         """A seed that is set after the job was created counts, unless it was set for a newer job."""
-        return given_seeds() if self._serial == SeedsOfJob._newest else self._at_creation
+        now = given_seeds()
+        return self._at_creation if now == SeedsOfJob._of_newest_job else now
 
 
 class CudaGenerator:
