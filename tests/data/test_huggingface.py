@@ -201,3 +201,10 @@ def test_a_process_exits_in_the_middle_of_a_parquet_file(tmp_path):
         feed(0)["x"][:]
     """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True, timeout=240)
+
+
+def test_a_feed_is_not_given_all_the_splits_of_a_dataset():
+    splits = datasets.DatasetDict({name: datasets.Dataset.from_dict({"x": [1]}) for name in ("train", "test")})
+    with pytest.raises(BadInput, match="would train on all of them"):
+        Feed(splits, batch_size=2)
+    assert len(Feed(dict(splits), batch_size=2).given) == 2

@@ -5,8 +5,8 @@ Each archive old_runs/*-moved.tar.xz is named for the release that made it, and 
     meshcut train moved_job.py --mesh data=1 --machine alpha --keep 1 --run-dir KIND --set kind=KIND \\
         --set size=3 --steps 6
 
-Those of "examples", "stream", "tokens" and "turns" took their first four steps with size=2, but for 66007733, which
-could not move a source. That of "shuffled" had --seed 5.
+Those of "examples", "stream", "tokens", "turns" and "wrapped" took their first four steps with size=2, but for
+66007733, which could not move a source. That of "shuffled" had --seed 5.
 """
 
 import tarfile
@@ -26,6 +26,7 @@ NEXT_ROWS = {
     "schedule": [15, 16, 17, 18, 19, 20],
     "lengths": [12, 14],
     "turns": [7, 8, 9, 1007, 1008, 1009],
+    "wrapped": list(range(14, 22)),
     "stages": [15, 16, 17, 18, 19, 20],
 }
 UNMOVED = [18, 19, 20, 21, 22, 23]

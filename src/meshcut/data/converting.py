@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from meshcut.data.cursor import Called, Cursor, Cursors, Offset, Place, Standing
+from meshcut.data.cursor import Called, Cursor, Cursors, Offset, Standing
 from meshcut.data.feed import Feed
 from meshcut.data.old_places import OldPlaces, record_of
-from meshcut.data.reader import Reader, advanced
+from meshcut.data.reader import Reader, standing_at
 from meshcut.data.reading import feed_of, unwrapped
 from meshcut.data.resuming import IN_DOUBT
 from meshcut.data.schedules import OfSources, Schedule
@@ -120,13 +120,6 @@ def in_doubt(feed: Feed, traces: list[Trace], step: int, may_have_others: bool) 
             if source.is_shuffled:  # Its order has changed with its size, so only the end of a pass can be kept.
                 found[name] = replace(found[name], places={})
     return {name: replace(standing, fingerprint=IN_DOUBT) for name, standing in found.items()}
-
-
-def standing_at(source: Source, position: int, step: int, seed: int = 0) -> Standing:
-    """Returns the standing of an indexed source, or of a stream of whole batches, after so many rows."""
-    if isinstance(source, Streamed):
-        return Standing(None, source.form, {0: Place(step, taken=position, digest=None)}, seed=seed)
-    return Standing(None, source.form, {0: advanced(Place(step), position, source.form.size, step)}, seed=seed)
 
 
 def _counts_rows(source: Source) -> bool:

@@ -126,7 +126,12 @@ class Feed:
         else:
             self._note_call(step)
         is_sequential = any(isinstance(each, Streamed) for each in self.sources_of())
-        return self.batch_of(Draw(self._reader_from(since if is_sequential else 0), step), seed=0)
+        reader = self._as_it_was_moved(step) or self._reader_from(since if is_sequential else 0)
+        return self.batch_of(Draw(reader, step), seed=0)
+
+    def _as_it_was_moved(self, step: int) -> Reader | None:
+        """Returns the reader for a function's call, if an earlier release has moved such calls."""
+        return None
 
     def _note_call(self, step: int) -> None:
         """Has a run notice if a function calls the feed, and its stages up to this batch change."""
@@ -222,6 +227,11 @@ def require_name(name: Any) -> str:
 
 
 def _named(sources: Any) -> dict[str, Source]:
+    if isinstance(sources, Mapping) and type(sources).__module__.startswith("datasets."):
+        raise BadInput(
+            f"The Feed is given the splits {list(sources)} of a dataset, and would train on all of them. Give one, "
+            'such as dataset["train"]. To mix them, give dict(dataset).'
+        )
     if not isinstance(sources, Mapping):
         sources = {getattr(sources, "name", None) or UNNAMED if isinstance(sources, Source) else UNNAMED: sources}
     if not sources:

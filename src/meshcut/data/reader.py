@@ -59,6 +59,13 @@ def advanced(place: Place, count: int, size: int, step: int) -> Place:
     return Place(step, passes, position - passes * size)
 
 
+def standing_at(source: Source, position: int, step: int, seed: int = 0) -> Standing:
+    """Returns the standing of an indexed source, or of a stream of whole batches, after so many rows."""
+    if isinstance(source, Streamed):
+        return Standing(None, source.form, {0: Place(step, taken=position, digest=None)}, seed=seed)
+    return Standing(None, source.form, {0: advanced(Place(step), position, source.form.size, step)}, seed=seed)
+
+
 class Reader:
     """Reads any batch from the cursor's on. The next one costs the least, and it opens only the lanes that it must."""
 

@@ -11,9 +11,11 @@ from typing import Any
 import numpy as np
 
 from meshcut import rows
+from meshcut.data.cursor import Cursor
 from meshcut.data.feed import UNNAMED, Feed, require_name
 from meshcut.data.mixture import Stage
 from meshcut.data.placing import calling_block
+from meshcut.data.reader import Reader, standing_at
 from meshcut.data.sources import Source, Streamed, has_own_call
 from meshcut.data.streams import Stream
 from meshcut.errors import BadInput
@@ -90,6 +92,24 @@ class OfSources(Feed):
     @property
     def unnamed(self) -> frozenset[str]:
         return frozenset(self._names) - {source.name for source in self._sources.values()}
+
+    def _as_it_was_moved(self, step: int) -> Reader | None:
+        block, starts = calling_block(), {}
+        stored = {(each.order, each.batch_size): each for each in block.cursor.offsets} if block else {}
+        for stage in self.stages if stored else ():
+            ((name, source),) = stage.sources.items()
+            offset = stored.get(((source.order_hash + stage.first) % 2**64, source.rows_a_call))
+            call = max(stage.first, offset.offset_from if offset else 0)
+            if offset and call <= step:
+                starts[name] = source, offset.examples(call)[0], call
+        return self._reader_at(tuple(starts.items())) if starts else None
+
+    @functools.cached_property
+    def _reader_at(self) -> Callable[[tuple[tuple[str, tuple[Source, int, int]], ...]], Reader]:
+        """Returns what reads each name from the example at which one of its calls begins."""
+        return functools.cache(
+            lambda starts: Reader(self.stages, Cursor(sources={name: standing_at(*start) for name, start in starts}))
+        )
 
     @functools.cached_property
     def _names(self) -> list[str]:

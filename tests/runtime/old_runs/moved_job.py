@@ -1,5 +1,6 @@
 """The job of the runs in the archives named *-moved. Its metric is the first number of each row of its batch."""
 
+import functools
 from pathlib import Path
 
 import jax.numpy as jnp
@@ -21,6 +22,10 @@ def batches(kind: str, size: int):
         small, large = data.Examples(NUMBERS, 2), data.Examples(NUMBERS, size)
         return data.Schedule({0: lambda n: small(n), 3: lambda n: large(n)})
 
+    def wrapped():
+        schedule = data.Schedule({0: data.Examples(NUMBERS, size), 7: data.Examples(NUMBERS, 5)})
+        return functools.update_wrapper(lambda n: schedule(n), schedule, assigned=["shape_changes"], updated=[])
+
     def tokens(size, length):
         return data.TokenFiles(TOKENS, size, length, seed=None)
 
@@ -32,6 +37,7 @@ def batches(kind: str, size: int):
         "lengths": lambda: data.Schedule({0: tokens(2, 1), 2: tokens(1, 2)}),
         "turns": turns,
         "stages": stages,
+        "wrapped": wrapped,
     }[kind]()
 
 
