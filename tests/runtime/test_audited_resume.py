@@ -1,6 +1,7 @@
 """`meshcut train` makes a resumed run's earlier batches again while it trains. test_audit.py has the logic."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -16,6 +17,7 @@ from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.report.status import run_status
 from meshcut.rpc import Address, Secret
 from tests.runtime.commands import Command, eventually, train
+from tests.support.feeds import Counted
 from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes
@@ -145,8 +147,20 @@ def test_a_job_that_its_caller_serves_is_audited_and_keeps_its_place(tmp_path):
     run(10, Numbers(4))
     assert run(50, Numbers(6), allow_changes=frozenset({"program", "data"})) == sum(range(40 + 40 * 6))
     assert run(150, numbers := Numbers(6)) == sum(range(40 + 140 * 6)) and numbers.made < 400
-    with pytest.raises(meshcut.MeshcutError, match="--from-step 150"):
+    with pytest.raises(meshcut.MeshcutError, match="does not give the records that the run has read"):
         run(151, Numbers(6, changed=600))
+    assert open_log(tmp_path).latest.step == 150
+
+
+def test_the_audit_of_a_served_job_finds_a_change_that_lies_before_its_streams_state(tmp_path):
+    def run(steps, changed=None):
+        batches = Counted(list(itertools.islice(Numbers(6, changed), 200)))
+        job = meshcut.Job({"d": 1}, lambda key: 0, meshcut.data.Stream(batches), lambda total, x: (total + x.sum(), {}))
+        meshcut.train(job, steps=steps, run_dir=tmp_path, observers=[])
+
+    run(150)
+    with pytest.raises(meshcut.MeshcutError, match="--from-step 150"):
+        run(151, changed=60)
 
 
 LOADER = """

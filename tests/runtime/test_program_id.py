@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import safetensors.numpy
 
+import meshcut
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from tests.runtime.commands import JOB
@@ -56,3 +57,14 @@ def test_a_library_outside_the_jobs_folder_and_the_evaluation_are_part_of_the_id
     assert len({first.program.id, edited.program.id, prepare(1, 3).program.id, prepare(1, 2, "x").program.id}) == 4
     assert first.run.key != edited.run.key
     assert replace(edited, replaces=first.run).job_changes == ["its source has been edited"]
+
+
+def test_the_answers_of_place_are_part_of_the_id(tmp_path):
+    job = meshcut.Job({"d": 1}, lambda key: 0, meshcut.data.Examples(np.arange(99), 2), lambda total, x: (total, {}))
+
+    def program_id(**place) -> str:
+        training = Training(job, {"d": 1}, steps=5, run_dir=tmp_path / "run", place=place)
+        return prepare_run(training, Cluster(), training.job_source, say=print).program.id
+
+    assert program_id(data=8) == program_id(data=8)
+    assert len({program_id(), program_id(data=8), program_id(data=80)}) == 3

@@ -71,7 +71,7 @@ def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str
     except TooFar:
         return None
     except StreamChanged as changed:
-        return str(changed)
+        return str(changed).removesuffix(".")
 
 
 def _audit(job: Any, record: DataRecord) -> str | None:

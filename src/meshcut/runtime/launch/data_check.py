@@ -98,9 +98,9 @@ class DataCheck:
         )
 
     @property
-    def placed(self) -> tuple[int, ...]:
+    def placed(self) -> dict[str, tuple[str, list[int]]]:
         """The `Program.placed`."""
-        return tuple(sorted(each for name in self._answers for each in self._fingerprints(name)))
+        return {name: (answer, sorted(self._fingerprints(name))) for name, answer in self._answers.items()}
 
     def find_change(self, compared: Job, source: JobSource, code: JobCode | None) -> str | None:
         """Finds the cursors. It describes how the data differs from the run's, if it does and may not.
