@@ -59,3 +59,23 @@ Now whatever cuts the batches counts the examples. The job's own uneven batches 
 Its digest at step 10 was `7b73f895f91f7c4e`, as was that of an undisturbed run on one machine.
 
 On those crowded cores the first batch took over 60 s, since each loader records the model before it, and that was reported as a stall.
+
+## Speed
+
+`python benchmarks/sources.py` on four cores of a busy Zen 5, with the library and Meshcut in turn. Batches have 64 examples, and one process makes all their rows. The figures are examples a second, in three runs each.
+
+| Data | The library's loop | Meshcut | Ratio | First version's ratio, one run |
+|---|--:|--:|--:|--:|
+| `DataLoader`, `TensorDataset` | 123,037, 127,845, 123,562 | 54,374, 56,231, 66,413 | 0.46 | 0.15 |
+| Augmented images | 1,279, 1,281, 1,320 | 1,031, 1,088, 1,143 | 0.85 | 0.82 |
+| The same, three workers | 2,874, 2,896, 3,120 | 2,534, 2,453, 3,151 | 0.88 | 1.00 |
+| A tokenising collator, three workers | 20,280, 20,826, 24,296 | 16,672, 18,069, 16,084 | 0.80 | 0.70 |
+| `DataLoader`, Hugging Face table | 59,045, 62,108, 65,562 | 40,788, 44,166, 37,729 | 0.66 | 0.47 |
+| Shuffled and mapped Parquet stream | 27,466, 24,028, 23,180 | 12,086, 10,995, 11,072 | 0.46 | 0.44 |
+| A stream in three workers | 21,912, 22,548, 18,939 | 12,063, 11,879, 11,747 | 0.54 | 0.49 |
+| Grain's batches | 44,741, 41,474, 46,547 | 16,408, 19,133, 19,075 | 0.43 | 0.43 |
+
+Meshcut is slower in every case. A small record of a stream costs 30 to 50 µs more, for its copies, its hash and its row. The first version also seeded datasets that run no code, and copied rows one by one. Those two were changed together, and not timed apart.
+An iterable dataset's collator runs in the batch loader and not in the workers, so a heavy one would make that gap wider.
+
+The stream's first batch after a resume took 0.19 s at example 640, and 0.37 s at example 192,000, which had taken 18.8 s to read.
