@@ -53,12 +53,16 @@ def test_a_machine_is_refused_only_for_an_extension_that_the_code_uses(monkeypat
 
 
 @pytest.mark.skipif("avx512_fp16" not in determinism.processor_flags(), reason="needs f16 arithmetic in the processor")
-def test_f16_code_that_other_processors_would_round_differently_is_recorded():
+def test_f16_code_that_other_processors_would_round_differently_is_recorded(monkeypatch):
+    """Every product is rounded, so no known program is fused. The record is for one that escapes that rule."""
+
     def recorded(dtype, pinned):
         arguments = [jax.ShapeDtypeStruct((4096,), dtype)] * 2
         options = Options(cache=False, numerics=pinned)
         return compile_function(lambda x, y: x * y + x, arguments, {"x": 1}, options=options).bundle.numerics
 
+    assert recorded(jnp.float16, determinism.detect()) == determinism.detect()
+    monkeypatch.setattr("meshcut.rules.products.rounded", lambda product: product)
     assert recorded(jnp.bfloat16, determinism.detect()) == determinism.detect()
     fused = recorded(jnp.float16, determinism.detect())
     assert fused == determinism.detect() | {"f16": "fused"}
