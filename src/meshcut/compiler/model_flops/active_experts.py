@@ -98,6 +98,10 @@ class _Flow:
         self._index = index
         self._held: dict[Value, _Places] = {}
         self._needed: dict[tuple[Op, Value], _Places] = {}
+        self._numbers_from: dict[Value, Value] = {}
+        for op in index.position:
+            if is_move(op) or op.name in ("convert_element_type", "reduce_min", *_SLICES):
+                self._numbers_from |= dict.fromkeys(op.results, self._unmoved(op.operands[0]))
         self.routed: set[Value] = set()
         """The values that depend on a choice. Only they make work unneeded, and not a one-hot of the labels."""
         self.shares: dict[Op, float] = {}
@@ -187,9 +191,8 @@ class _Flow:
 
     def _unmoved(self, value: Value) -> Value:
         """Returns the array from which a value takes its numbers."""
-        op = self._index.producer(value)
-        takes_numbers = op and (is_move(op) or op.name in ("convert_element_type", "reduce_min", *_SLICES))
-        return self._unmoved(op.operands[0]) if op and takes_numbers else self._index.origin(value)
+        origin = self._index.origin(value)
+        return self._numbers_from.get(origin, origin)
 
     def _constant(self, value: Value) -> _Places:
         """Returns no places for an array that is one real number throughout, and all places for any other."""
