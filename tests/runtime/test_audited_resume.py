@@ -27,7 +27,7 @@ import os, pathlib, subprocess, time
 import numpy as np, meshcut
 from meshcut.data import Rows
 
-folder = pathlib.Path(__file__).parent
+folder = pathlib.Path(os.environ["MARKERS"])
 
 def value(n):
     \"""Nothing that could be watched shows the choice: it comes from a process, by a variable with a computed name.\"""
@@ -48,9 +48,10 @@ def build(mesh):
 
 
 @pytest.fixture
-def start(tmp_path):
+def start(tmp_path, monkeypatch):
     """Starts commands on a run that has 40 steps. Keywords become environment variables."""
     (tmp_path / "job.py").write_text(JOB)
+    monkeypatch.setenv("MARKERS", str(tmp_path))  # The job runs in a copy of its folder, which they would not reach.
     with contextlib.ExitStack() as stack:
 
         def start(steps, *flags, mesh="d=1", **variables) -> Command:

@@ -204,12 +204,12 @@ def test_a_pytorch_job_goes_on_in_its_feed_with_other_weights(tmp_path):
 
 
 def test_a_fault_in_the_data_ends_the_run_at_once_with_its_steps_committed(tmp_path):
-    events, feed = [], Feed([[1, 2]] * 6 + [[3]] * 2, batch_size=2)
+    events, feed = [], Feed([[1, 2]] * 600 + [[3]] * 2, batch_size=2)
     job = meshcut.Job({"data": 1}, lambda key: 0, feed, lambda total, x: (total + x.sum(), {}))
     with pytest.raises(meshcut.MeshcutError, match="Pad examples alike"):
-        meshcut.train(job, steps=9, run_dir=tmp_path / "run", observers=[events.append])
+        meshcut.train(job, steps=900, run_dir=tmp_path / "run", observers=[events.append])
     assert [event["cause"] for event in events if event["event"] == "failure"] == ["data"]
-    assert [event["step"] for event in events if event["event"] == "commit"][-1] == 3
+    assert [event["step"] for event in events if event["event"] == "commit"][-1] == 300
 
 
 SLOW_STREAM = """
