@@ -30,12 +30,20 @@ These are seconds of processor time on a busy machine, each the median of three.
 | This repository | 1,773 | 7.4 | 0.10 | 0.10 | 0.09 |
 | `/usr/share`, which fills the copy | 6,412 | 16 | 0.52 | 0.24 | 0.34 |
 
-We expected to add 350 lines for the 2,460 that went, and added about 2,100. The copy itself is small. The rest keeps what 0.2.0 allowed or refused: writes beside the job, listings, absolute paths, other import paths, and a Secret of 1 MB.
+We expected to add 350 lines for the 2,460 that went, and added about 2,300, and kept 250 of those. The copy itself is small. The rest keeps what 0.2.0 allowed or refused: writes beside the job, listings, absolute paths, other import paths, and a Secret of 1 MB.
 
 ## Writes
 
 Copying files back at the end loses the appends of all machines but one, and fills `/tmp` with a job's caches. So Python's writes are made on the originals. Other programs' are copied back, which is all that can be done for them.
 A restarted job must see its own files and not the user's new ones, and only a record can tell those apart. Without one, `open(log, "a" if exists(log) else "w")` empties the log at each requeue.
+
+A tester then found what follows from reading a copy and writing the originals:
+
+- A queued job did not see another run's `results.csv`, and replaced it. The other text is now kept beside it. Refusing would end every sweep whose runs write one `last.json`.
+- `rm -rf tokens` removed only the copy's, and the old shards came back with the folder. That is refused. Passing deletions on would let a cleaner of `/tmp` delete the user's source.
+- `git status` took each link for a change, so `git` now runs in the original folder.
+- A log that a program wrote every second was never quiet enough to be passed on. It is now passed on regardless.
+- `$TMPDIR` gave each Slurm job another path, which jobs store in their caches. The default is now `/tmp`.
 
 ## What is still compared
 
@@ -49,8 +57,9 @@ The run's key has the hash of the job's modules, as before, and not of the whole
 
 ## Which process
 
-`train` with a path compares outcomes: a fork of the caller, with its modules as they are, against a fresh process. That replaces the comparison of globals, which refused a filled cache. It also samples late batches, at numbers that double.
-A setting that shows only between two samples is missed. The call is then exactly the command, which is what the manual says it is.
+`train` with a path compares outcomes: a fork of the caller, with its modules as they are, against a fresh process. It samples late batches, at numbers that double. A library's setting that shows only between two samples is missed. The call is then exactly the command, which is what the manual says it is.
+
+We first deleted the comparison of the caller's globals, as covered by that. A reviewer at once trained `cfg.X = 100`, which only batch 7 used, on the file's value, where 0.2.0 had refused. No sample can show that a value is unused, so `job/assignments.py` is back.
 
 `open` imports a file once. Three of its four rows in the list of bugs came from running the file again.
 
@@ -67,7 +76,6 @@ Every case of the deleted tests is in `tests/project/` or `tests/api/`. These en
 | A configuration, a file that is run by its path, or a module with a computed name is edited | Refused | The submitted text is trained. |
 | A file is created while the job is queued | Sometimes refused | The job does not see it. |
 | An index among data grows | Accepted | It is frozen, or refused, unless declared. |
-| A global that the job does not use is assigned to | Refused | Accepted. |
 | A module is edited between two calls of `open` | Imported again | Refused until it is reloaded. |
 | `pod_trains_the_images_job_instead_of_the_volumes` starts a pod from a dry run | Right | Right, once `meshcut init` has made the run. |
 | `module_imported_late_is_not_frozen` waits for a marker beside the job | It sees the marker | It waits out its own limit, and gives the right sum. |

@@ -46,7 +46,9 @@ def test_a_setting_is_refused_although_the_build_needs_the_value_of_a_jax_array(
         assert plan(tmp_path, "RATE = " + rate.format(8)).plan_hash
 
 
-@pytest.mark.parametrize("row", ["n > END", "n > 9 and np.get_printoptions()['precision']", "n == 99 and END"])
+@pytest.mark.parametrize(
+    "row", ["n > END", "n > 9 and np.get_printoptions()['precision']", "n == 99 and END", "n == 7 and END"]
+)
 def test_a_setting_that_shows_only_in_a_late_batch_is_refused(tmp_path, row):
     (tmp_path / "job.py").write_text(JOB.format("END = decimal.getcontext().prec").replace("(ROW)", f"({row})"))
     with decimal.localcontext(prec=50), np.printoptions(precision=3), pytest.raises(meshcut.BadInput, match="has told"):
@@ -57,13 +59,14 @@ def test_a_job_that_is_random_in_any_process_is_accepted(tmp_path):
     assert plan(tmp_path, "START = np.random.default_rng().random()").plan_hash
 
 
+@pytest.mark.filterwarnings("ignore:.*each import gives")
 def test_a_global_that_no_two_imports_share_is_refused_if_the_job_depends_on_it(tmp_path, monkeypatch):
     (tmp_path / "unsteady_config.py").write_text("import os\nSEED = os.getpid()")
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("unsteady_config").SEED = 5
     try:
         assert plan(tmp_path, "import unsteady_config").plan_hash
-        with pytest.raises(meshcut.BadInput, match="imported unsteady_config"):
+        with pytest.raises(meshcut.BadInput, match=r"unsteady_config\.SEED"):
             plan(tmp_path, "from unsteady_config import SEED as RATE")
     finally:
         del sys.modules["unsteady_config"]

@@ -123,6 +123,18 @@ opened("job.py")
     assert printed_by(tmp_path, files, REFUSED + program).split() == ["2", "2", "refused", "5"]
 
 
+def test_a_second_open_has_no_trace_of_the_first_ones_settings(tmp_path):
+    top = "import jax; RATE = 1; layer = jax.checkpoint(lambda x: x * RATE)"
+    job = JOB.format(top).replace("jnp.float32(RATE)", "layer(x[0])")
+    job = job.replace("build(mesh): return", "build(mesh, rate): globals().update(RATE=int(rate)); return")
+    program = """
+for rate in "12":
+    with meshcut.open("job.py", {"data": 1}, settings={"rate": rate}, run_dir=rate, observers=[]) as run:
+        print(int(run.step()["rate"]))
+"""
+    assert printed_by(tmp_path, {"job.py": job}, program).split() == ["1", "2"]
+
+
 def test_a_sweep_goes_on_although_the_jobs_batch_has_filled_a_cache(tmp_path):
     text = JOB.format("import config; SHARDS = {}").replace("(RATE)", "(config.RATE)")
     files = {"job.py": text.replace("np.ones(1, np.float32)", "SHARDS.setdefault(n // 50, np.ones(1, np.float32))")}

@@ -3,7 +3,6 @@
 import os
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 import msgspec
@@ -21,8 +20,7 @@ from tests.project.support import JOB, write
 
 @pytest.fixture(autouse=True)
 def copies(tmp_path_factory, monkeypatch):
-    monkeypatch.setenv("TMPDIR", str(folder := tmp_path_factory.mktemp("copies")))
-    monkeypatch.setattr(tempfile, "tempdir", str(folder))
+    monkeypatch.setenv("MESHCUT_TMPDIR", str(folder := tmp_path_factory.mktemp("copies")))
     monkeypatch.setattr(packing, "own_search_path", tuple)
     return folder / f"meshcut-copies-{os.geteuid()}"
 
@@ -192,3 +190,37 @@ def test_an_edit_of_what_a_program_has_written_earlier_stays(tmp_path):
     code = """os.system('echo job > notes'); entering.current().mirror.give_back()
 os.system(f'sleep 0.05; echo edited > {ORIGINAL}/notes')"""
     assert not run_in_copy(code).returncode and (tmp_path / "notes").read_text() == "edited\n"
+
+
+def test_a_job_erases_nothing_that_another_run_has_written_since_its_copy(tmp_path):
+    write(tmp_path, {"job.py": "", "registry": "", "own": ""})
+    code = """os.system(f"cd {ORIGINAL}; echo A > results; echo A > registry; mkdir version_0")
+open("results", "w").write("B"); open("draft", "w").write("B"); os.replace("draft", "registry")
+open("own", "w").write("1"); open("own", "w").write("2")
+os.makedirs("version_0", exist_ok=True)
+os.system(f"mkdir {ORIGINAL}/version_1"); os.mkdir("version_1")"""
+    said = run_in_copy(code).stderr
+    kept = {file.name.partition(".")[0]: file.read_text() for file in tmp_path.glob("*.before-job-*")}
+    assert kept == {"results": "A\n", "registry": "A\n"} and "results.before-job" in said and "FileExistsError" in said
+
+
+@pytest.mark.parametrize("size", [1, 11_000_000])
+@pytest.mark.parametrize("then", ["os.makedirs('tokens')", "os.system('mkdir tokens'); entering.as_data('tokens/*')"])
+def test_data_that_a_program_has_deleted_does_not_come_back(size, then, tmp_path):
+    write(tmp_path, {"job.py": "", "tokens/old": " " * size})
+    assert "has deleted" in run_in_copy(f"os.system('rm -rf tokens'); {then}").stderr
+    assert (tmp_path / "tokens" / "old").exists()
+
+
+def test_tokens_that_a_program_has_just_written_are_among_those_of_a_pattern(tmp_path):
+    write(tmp_path, {"job.py": "", "corpus/a/tokens": ""})
+    code = """import glob; os.system('mkdir corpus/b; touch corpus/b/tokens')
+print(len(glob.glob(entering.as_data('corpus/*/tokens'))))"""
+    assert run_in_copy(code).stdout == "2\n"
+
+
+def test_git_sees_the_users_own_checkout(tmp_path):
+    write(tmp_path, {"job.py": "", ".gitignore": "*.log", "a.log": "", ".github/ci.yml": ""})
+    subprocess.run("git init -q; git add -A; git -c user.name=a -c user.email=a@b commit -qm a", shell=True, check=True)
+    done = run_in_copy("""os.system(f'git status --porcelain; git -C "{os.getcwd()}" status -s; git ls-files *.py')""")
+    assert done.stdout == "job.py\n", done.stderr

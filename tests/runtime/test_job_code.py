@@ -144,7 +144,7 @@ def test_code_that_can_run_only_once_sees_every_change_between_calls(tmp_path):
 @pytest.mark.parametrize("call", ["plan(*job)", "check(*job)", "train(*job, steps=1, run_dir='run')"])
 def test_a_value_that_the_caller_has_assigned_is_refused_before_anything_is_written(tmp_path, call):
     result = sweep(tmp_path, f"import config\nconfig.size = 5\njob = 'job.py', {{'d': 1}}\nmeshcut.{call}")
-    assert "has assigned to or kept from an older text of config" in result.stderr and not (tmp_path / "run").exists()
+    assert "BadInput: config.size has another value" in result.stderr and not (tmp_path / "run").exists()
 
 
 def test_a_script_may_be_its_own_job_and_may_not_assign_to_its_globals(tmp_path):
@@ -157,7 +157,7 @@ def test_a_script_may_be_its_own_job_and_may_not_assign_to_its_globals(tmp_path)
         return subprocess.run([sys.executable, "job.py"], cwd=tmp_path, capture_output=True, text=True)
 
     result = run(f"if __name__ == '__main__':\n    other = 1; {call}; SIZE = 2; {call}")
-    assert result.stdout == "{'d': 1}\n" and "older text of the job's file" in result.stderr
+    assert result.stdout == "{'d': 1}\n" and "__main__.SIZE has another value" in result.stderr
     assert "names itself as a job" in run(call).stderr
 
 

@@ -68,11 +68,14 @@ class JobFile:
     def _vet(self, files: dict[str, str], build: bytes) -> BadInput | None:
         """Returns a refusal for the child to raise, so that it cleans up as after any other."""
         from meshcut.api.library_settings import Build, refuse_another_job
+        from meshcut.job.assignments import refuse_assignments, unsteady_globals
 
         own = {name: getattr(sys.modules[name], "__file__", None) for name in files.keys() & sys.modules.keys()}
         shared = sorted(name for name, file in own.items() if not file or os.path.realpath(file) == files[name])
         try:
-            refuse_another_job(Build(build, shared, bool(imported_job(self.path)), self.steps), self.surroundings)
+            refuse_assignments(with_job := files | {"": self.path}, self.surroundings)
+            wanted = Build(build, shared, bool(imported_job(self.path)), self.steps)
+            refuse_another_job(wanted, self.surroundings, unsteady_globals(with_job))
         except BadInput as refusal:
             return refusal
         return None

@@ -35,6 +35,8 @@ _FIRST_BATCHES = 3
 """A warm-up or a decay, which a PyTorch job's batches carry, does not show in the first."""
 LATE_BATCHES_S = 1.0
 """Later ones are made for this long, at numbers that double. So one that reads all the data before it ends that."""
+_DENSE = 64
+"""If there is time left, all the batches before this one are made."""
 
 MOST_READS, MOST_READ_BYTES = 256, 256 << 20
 """Nothing is known of a job that reads more of its JAX arrays than this."""
@@ -106,7 +108,8 @@ def _trace(
 
 
 def _late_numbers(steps: int) -> list[int]:
-    return sorted({min(2**power, steps - 1) for power in range(2, steps.bit_length() + 1)} - set(range(_FIRST_BATCHES)))
+    doubling = sorted({min(2**power, steps - 1) for power in range(2, steps.bit_length() + 1)})
+    return [number for number in dict.fromkeys([*doubling, *range(min(steps, _DENSE))]) if number >= _FIRST_BATCHES]
 
 
 def _outline(jaxpr: Any, arrays: list[Any]) -> Outline:

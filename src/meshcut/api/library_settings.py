@@ -1,6 +1,6 @@
 """Refuses a call with a job file if the caller's own process would build another job from that file.
 
-    config.RATE = 0.05                  # or flags.FLAGS.rate, a binding of Gin's, a seed
+    flags.FLAGS.rate = 0.05             # or a binding of Gin's, or a seed
     meshcut.train("job.py", ...)        # job.py runs in a fresh process, where the rate is 0.01
 
 A setting may be kept anywhere, and other values differ between any two processes. So the outcome is compared: a fork of
@@ -15,6 +15,7 @@ import signal
 import sys
 import time
 import warnings
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
@@ -32,27 +33,23 @@ _inherited: list[object] = []
 """Keeps all of the caller's objects alive in its fork, since freeing one could delete or flush the caller's files."""
 
 
-def refuse_another_job(build: Build, surroundings: Surroundings) -> None:
+def refuse_another_job(build: Build, surroundings: Surroundings, unsteady: Sequence[str]) -> None:
     """Raises BadInput if the job is another one here than in a fresh process.
 
-    If the two cannot be compared, it raises only for a caller that has imported some of the job's own files.
+    If the two cannot be compared, it raises only for globals of the caller's that are `unsteady` from import to import.
     """
     is_alike = _compare(build, surroundings)
-    imported = ", ".join([*["the job's file"] * build.has_job_module, *build.shared])
-    advice = (
-        "A job file runs in a fresh process, exactly as `meshcut train` runs it.\nGive such values in `settings`, or "
-        "build the job here and pass the meshcut.Job."
-    )
     if is_alike is False:
-        assigned = f", or has assigned to or kept from an older text of {imported}" * bool(imported)
+        stale = "\nIf you have edited a module since you imported it, use importlib.reload."
         raise BadInput(
-            "The job depends on something that this process has told a library, such as a flag, a default or a seed"
-            f"{assigned}. {advice}{' After an edit, use importlib.reload.' * bool(imported)}"
+            "The job depends on something that this process has told a library, such as a flag, a default or a seed. "
+            "A job file runs in a fresh process, and would not see that.\nMake the setting in the job's file, from "
+            f"`settings`, or build the job here and pass the meshcut.Job.{stale * bool(build.shared)}"
         )
-    if is_alike is None and imported:
+    if is_alike is None and unsteady:
         raise BadInput(
-            f"This process has imported {imported}, and whether it has changed a value there cannot be told: the job "
-            f"is random in each process, or cannot be built in a fork. {advice}"
+            f"Each import gives {', '.join(unsteady)} another value, and may give another job. A job file runs in a "
+            "fresh process, and would not have this process's.\nSeed it, give it in `settings`, or pass a meshcut.Job."
         )
 
 

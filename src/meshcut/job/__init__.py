@@ -5,6 +5,7 @@ load.py               runs a job file, and calls its `build`; in_caller.py impor
 guarded_imports.py    keeps a stranger's modules from the job, and guarded_reads.py a stranger's files
 child.py              gives a job file a fresh process, when it is named from Python
 jax_settings.py       passes the caller's settings of JAX on to that process and to batch loaders
+assignments.py        refuses such a call if the caller has assigned to one of the job's modules
 hashing.py            hashes batches, and hashes.py defines what a commit records of those hashes
 first_batches.py      finds ragged rows and changing shapes before anything is compiled
 going_on.py           works out the cursor with which a command goes on from a commit

@@ -40,6 +40,11 @@ def describe_error(error: BaseException, doing: str) -> str:
     places = describe_frames(traceback.extract_tb(error.__traceback__))
     if isinstance(error, SyntaxError):
         places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
+    if isinstance(error, FileNotFoundError) and entering.is_in_another_copy(str(error.filename)):
+        places.append(
+            "The job has stored that path from an earlier copy of its project, which is gone. Delete what it has "
+            "stored, and have it store paths that are relative to its folder."
+        )
     # The text must fit in a message, and may quote a file's name that is not UTF-8.
     text = str(error).strip()[:_MOST_CHARACTERS].encode(errors="backslashreplace").decode()
     reason = text.splitlines()[:_MOST_LINES]

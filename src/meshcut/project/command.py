@@ -129,10 +129,10 @@ def move_in_early() -> str | None:
     return held[0].identity
 
 
-def give_back(mirror: Mirror, quiet_s: float = 0.0) -> None:
+def give_back(mirror: Mirror) -> None:
     """Passes on what other programs have written into a copy. Whoever clears the copy tries again, and reports."""
     try:
-        mirror.give_back(quiet_s=quiet_s)
+        mirror.give_back()
     except OSError as error:
         logger.info("What the job has written stays in %s for now: %s", mirror.prefix, error)
 
@@ -147,7 +147,7 @@ def _live_in(mirror: Mirror) -> None:
     def give_back_steadily() -> None:
         while True:
             time.sleep(GIVE_BACK_EVERY_S)
-            give_back(mirror, GIVE_BACK_EVERY_S / 2)
+            give_back(mirror)
 
     atexit.register(_for_good.close)
     _show_own_paths()

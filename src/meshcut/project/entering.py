@@ -6,15 +6,17 @@ back out in between, so the paths in its flags mean what the user has typed. A b
 
 import atexit
 import contextlib
+import glob
 import os
 import shutil
 import sys
 import threading
 from collections.abc import Iterator
+from pathlib import Path
 
 from meshcut.project.imports import CopyFinder
 from meshcut.project.listings import listed_as_originals
-from meshcut.project.mirror import Mirror
+from meshcut.project.mirror import Mirror, as_shown
 from meshcut.project.writes import Writes
 
 
@@ -61,8 +63,9 @@ class Presence:
             "PWD": self._jobs_directory,
             "PYTHONPATH": os.pathsep.join(each and (mirror.copy_of(each) or each) for each in entries),
         }
-        if os.path.dirname(shutil.which("python3") or "") == os.path.dirname(sys.executable):
-            variables["PATH"] = os.pathsep.join([os.path.dirname(python), os.environ.get("PATH", os.defpath)])
+        is_active = os.path.dirname(shutil.which("python3") or "") == os.path.dirname(sys.executable)
+        own = [*[os.path.dirname(python)] * is_active, os.path.join(mirror.place, "bin")]
+        variables["PATH"] = os.pathsep.join([*own, os.environ.get("PATH", os.defpath)])
         for name, value in variables.items():
             if name in os.environ:
                 way_out.callback(_put_back, name, value, os.environ[name])
@@ -116,6 +119,12 @@ def copy_of(path: str) -> str:
     return (presence and presence.mirror.copy_of(path)) or path
 
 
+def is_in_another_copy(path: str) -> bool:
+    """Tells whether a path lies in a copy that this process does not use."""
+    presence = current()
+    return as_shown(path) != path and not (presence and presence.mirror.holds(path))
+
+
 def original_of(path: str) -> str:
     """Returns the absolute path of the original, for a path that may lie in the copy."""
     presence = current()
@@ -133,9 +142,14 @@ def as_data(path: str) -> str:
     presence.declared_data.add(outer := presence.mirror.outer(whole))
     if outer == whole:
         return path
-    with contextlib.suppress(OSError):
-        if presence.mirror.holds(folder := os.path.realpath(os.path.dirname(whole))):
-            presence.mirror.give_back(folder)
+    # The copy and the originals must agree below the part of the path that is no pattern.
+    top = next(each for each in (Path(whole), *Path(whole).parents) if each.exists())
+    if presence.mirror.holds(real := os.path.realpath(top)):
+        presence.mirror.give_back(real)
+        pattern = os.path.relpath(whole, top) if top != Path(whole) else "*"
+        for match in glob.glob(pattern, root_dir=presence.mirror.outer(real), recursive=True):
+            for name in (Path(match), *Path(match).parents):
+                presence.mirror.refuse_if_deleted(os.path.normpath(os.path.join(real, name)))
     return outer
 
 

@@ -12,9 +12,10 @@ import re
 import shutil
 import stat
 import sys
-import time
 from dataclasses import dataclass, field
 from os import listdir, mkdir, rename, symlink, unlink  # These stay Python's own when this package replaces them.
+
+from meshcut.errors import BadInput
 
 COPIES_FOLDER = "meshcut-copies"
 ABOUT_FILE = "about.json"
@@ -113,22 +114,46 @@ class Mirror:
             self.written.update(map(os.fsdecode, file.read().split(b"\0")[:-1]))
         return set(self.written)
 
-    def give_back(self, inner: str = "", quiet_s: float = 0.0) -> None:
+    def is_written(self, inner: str) -> bool:
+        """Tells whether any process of this copy's job has written a name."""
+        name = inner[len(self.prefix) :]
+        return name in self.written or name in self.all_written()
+
+    def shows_original(self, inner: str) -> bool:
+        """Tells whether reading a name gives the present text of its original, which is a file."""
+        return os.path.isfile(inner) and filecmp.cmp(inner, self.outer(inner))
+
+    def refuse_if_deleted(self, inner: str) -> None:
+        """Raises BadInput if another program has deleted a name from the copy, whose original would now come back.
+
+        The original is never deleted for that, since a cleaner of /tmp removes names too.
+        """
+        folder, name = os.path.split(inner[len(self.prefix) :])
+        above, own = os.path.split(folder)
+        is_made_anew = folder not in self.folders and own in self.folders.get(above, ())
+        was_there = name != "__pycache__" and (is_made_anew or name in self.folders.get(folder, ()))
+        is_only_outside = os.path.lexists(self.outer(inner)) and not os.path.lexists(inner)
+        if was_there and is_only_outside and not self.is_written(inner):
+            raise BadInput(
+                f"A program of the job's has deleted {self.outer(inner)}, but only from the project's copy, and "
+                "the job now needs that place again. Delete it from Python, as with shutil.rmtree, or by hand."
+            )
+
+    def give_back(self, inner: str = "") -> None:
         """Copies to the originals what has been written into the copy, below a path or anywhere. It may raise OSError.
 
-        Only compiled code and other programs write there (see writes.py). A file that was modified in the last
-        `quiet_s` seconds is left for later.
+        Only compiled code and other programs write there (see writes.py).
         """
         inner = inner or self.prefix
         with contextlib.suppress(FileNotFoundError):
             found = os.lstat(inner)
             if stat.S_ISDIR(found.st_mode):
                 for name in set(listdir(inner)) - {"__pycache__"}:
-                    self.give_back(os.path.join(inner, name), quiet_s)
+                    self.give_back(os.path.join(inner, name))
             elif self.stamps.get(inner[len(self.prefix) :]) != stamp_of(found):
                 if stat.S_ISLNK(found.st_mode):
                     self._give_back_link(inner)
-                elif stat.S_ISREG(found.st_mode) and not (quiet_s and found.st_mtime > time.time() - quiet_s):
+                elif stat.S_ISREG(found.st_mode):
                     self._give_back_file(inner)
                     self.stamps[inner[len(self.prefix) :]] = stamp_of(found)
 
@@ -143,7 +168,7 @@ class Mirror:
         outer = os.path.realpath(self.outer(inner))
         if os.path.isfile(outer) and filecmp.cmp(inner, outer):
             return
-        is_the_jobs = inner[len(self.prefix) :] in self.all_written()
+        is_the_jobs = self.is_written(inner)
         if is_the_jobs and os.path.exists(outer) and os.stat(outer).st_mtime > os.stat(inner).st_mtime:
             return  # The user or another machine has written it later.
         if os.path.exists(outer) and os.stat(outer).st_ctime > self.frozen_at and not is_the_jobs:

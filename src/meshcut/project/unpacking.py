@@ -10,6 +10,7 @@ import itertools
 import json
 import logging
 import os
+import shlex
 import shutil
 import site
 import stat
@@ -28,10 +29,18 @@ from meshcut.storage import cache_folder
 
 logger = logging.getLogger(__name__)
 
+PLACE_VARIABLE = "MESHCUT_TMPDIR"
+"""The folder for the copies. By default it is /tmp and not $TMPDIR, which has another name in each Slurm job."""
 NOT_AS_SUBMITTED = "/this machine lacks the submitted text of"
 """The start of the target of a link that stands for a file which was left out, and differs here."""
 _DRAFT, _KEPT = "draft-", "kept-"
 _DRAFT_AGE_S = 600.0
+_GIT = """#!/bin/sh
+copy=${{0%/bin/git}}/files here=$(pwd -P)
+for word; do shift; set -- "$@" "${{word#"$copy"}}"; done
+cd "${{here#"$copy"}}/" 2>/dev/null
+exec {git} "$@"
+"""
 
 
 def unpack(code: JobCode) -> tuple[Mirror, int]:
@@ -47,8 +56,8 @@ def unpack(code: JobCode) -> tuple[Mirror, int]:
         return _publish(code, home, copies, stem)
     except OSError as error:
         raise MeshcutError(
-            f"Cannot copy the job's project into {tempfile.gettempdir()}: {error.strerror}. "
-            "Make room there, or set TMPDIR to another folder."
+            f"Cannot copy the job's project into {_temporary_folder()}: {error.strerror}. "
+            f"Make room there, or set {PLACE_VARIABLE} to another folder."
         ) from None
 
 
@@ -95,8 +104,13 @@ def clear(place: str) -> None:
         os.close(lock)
 
 
+def _temporary_folder() -> str:
+    is_fit = os.access("/tmp", os.W_OK) and not os.statvfs("/tmp").f_flag & os.ST_NOEXEC
+    return os.environ.get(PLACE_VARIABLE) or ("/tmp" if is_fit else tempfile.gettempdir())
+
+
 def _usual_folder() -> Path:
-    return Path(os.path.realpath(tempfile.gettempdir()), f"{COPIES_FOLDER}-{os.geteuid()}")
+    return Path(os.path.realpath(_temporary_folder()), f"{COPIES_FOLDER}-{os.geteuid()}")
 
 
 def _is_private(folder: Path) -> bool:
@@ -135,6 +149,7 @@ def _publish(code: JobCode, home: str, copies: Path, stem: str) -> tuple[Mirror,
         stack.callback(os.close, lock := _locked(draft, fcntl.LOCK_SH))
         _write_files(code, home, draft)
         _write_python(Path(draft, "python"))
+        _write_git(Path(draft, "bin"))
         for place in (str(copies / f"{stem}-{number}") for number in itertools.count()):
             try:
                 os.rename(draft, place)
@@ -203,6 +218,14 @@ def _ledger(code: JobCode) -> str:
         if not exposure(ledger, may_be_missing=True):
             return str(ledger)
     return os.devnull
+
+
+def _write_git(folder: Path) -> None:
+    """Has `git` look at the user's own checkout. In the copy, it would take every link for a change."""
+    folder.mkdir()
+    if git := shutil.which("git"):
+        (folder / "git").write_text(_GIT.format(git=shlex.quote(git)))
+        (folder / "git").chmod(0o700)
 
 
 def _write_python(folder: Path) -> None:

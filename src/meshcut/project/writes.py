@@ -45,7 +45,7 @@ class Writes:
             return None
         mirror, path = self._mirror, os.fsdecode(path).rstrip("/")
         parent, name = os.path.split(path if folder is None else os.path.join(f"/proc/self/fd/{folder}", path))
-        if name in ("", ".", "..") or "__pycache__" in path:
+        if name in ("", ".", "..") or name.startswith(".meshcut-") or "__pycache__" in path:
             return None
         real = os.path.realpath(os.path.join(parent, name)) if follows else os.path.join(os.path.realpath(parent), name)
         inner = mirror.inner(real)
@@ -58,10 +58,23 @@ class Writes:
         is_in_copy = os.path.realpath(parent := os.path.dirname(inner)) == parent and os.path.isdir(parent)
         return inner if is_in_copy else None
 
-    def prepare(self, inner: str) -> str:
-        """Returns a name's original, which by then has all that was written to the name."""
-        self._mirror.give_back(inner)
-        make_folders(os.path.dirname(outer := self._mirror.outer(inner)))
+    def prepare(self, inner: str, replaces: bool) -> str:
+        """Returns a name's original, which by then has all that was written to the name.
+
+        A job that `replaces` a file has decided on that from what the copy showed. If the original has another text by
+        now, as from another run, that is kept beside it.
+        """
+        mirror = self._mirror
+        mirror.give_back(inner)
+        make_folders(os.path.dirname(outer := mirror.outer(inner)))
+        if not replaces:
+            mirror.refuse_if_deleted(inner)
+            return outer
+        is_newer = os.path.isfile(outer) and not mirror.shows_original(inner) and not mirror.is_written(inner)
+        kept = f"{outer}.before-job-{int(mirror.frozen_at)}"
+        if is_newer and not os.path.exists(kept):
+            shutil.copy2(outer, kept)
+            print(f"meshcut: the job replaces a file that is newer than its copy. See {kept}.", file=sys.stderr)
         return outer
 
     def follow(self, inner: str, is_coming: bool = False) -> None:
@@ -71,28 +84,37 @@ class Writes:
 
     def change(self, function: Callable[..., Any], folders: tuple[str, ...], *given: Any, **options: Any) -> Any:
         """Calls a function whose first arguments are paths. `folders` names their `dir_fd` arguments."""
-        arguments, names = list(given), []
+        arguments, names, kind = list(given), [], function.__name__
         for at, folder in enumerate(folders[: len(given)]):
-            if inner := self.inner_of(given[at], options.get(folder), follows=function.__name__ == "open"):
-                if function.__name__ == "mkdir" and os.path.lexists(inner) and os.path.exists(inner):
+            if inner := self.inner_of(given[at], options.get(folder), follows=kind == "open"):
+                if kind == "mkdir" and os.path.exists(inner):
                     break
-                arguments[at] = self.prepare(inner)
+                replaces = at == 1 or (kind == "open" and len(given) > 1 and given[1] & os.O_TRUNC)
+                if self._is_inner(given[at]) or options.get(folder) is not None:
+                    arguments[at] = self.prepare(inner, bool(replaces))
                 names.append(inner)
         try:
             result = function(*arguments, **options)
-        except FileExistsError:  # Another machine may have made the folder, which the job could not see.
-            if not (function.__name__ == "mkdir" and names and os.path.isdir(arguments[0])):
+        except FileExistsError:  # The job could not see that name. It may be a folder that its other machine has made.
+            is_own_folder = kind == "mkdir" and names and self._mirror.is_written(names[0])
+            if kind == "mkdir" and names:
+                self._mirror.link(names[0])
+            if not is_own_folder:
                 raise
             result = None
         for inner in names:
             self.follow(inner)
         return result
 
-    def before_opening(self, path: Any) -> None:
+    def before_opening(self, path: Any, replaces: bool = False) -> None:
         """Puts the link in place for a file that Python is about to open for writing."""
         if (inner := self.inner_of(path, follows=True)) and not os.path.isdir(inner):
-            self.prepare(inner)
+            if self._is_inner(path):
+                self.prepare(inner, replaces)
             self.follow(inner, is_coming=True)
+
+    def _is_inner(self, path: Any) -> bool:
+        return self._mirror.holds(os.path.abspath(os.fsdecode(path)))
 
     def before_removing(self, path: Any, folder: int) -> None:
         """Removes the original too, for code that had `os.unlink` before it was replaced, as `tempfile` does."""
@@ -133,7 +155,7 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event == "open" and _active:
         # Only `os.open` has no mode. A link would make `open(path, "x")` fail, so that file is given back later.
         if arguments[1] is not None and arguments[2] & WRITING and not arguments[2] & os.O_EXCL:
-            _active[-1].before_opening(arguments[0])
+            _active[-1].before_opening(arguments[0], replaces=bool(arguments[2] & os.O_TRUNC))
     elif event == "os.remove" and _active:
         _active[-1].before_removing(*arguments)
     elif event == "sqlite3.connect" and _active and not str(arguments[0]).startswith((":memory:", "file:")):
