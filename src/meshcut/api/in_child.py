@@ -48,7 +48,7 @@ class JobFile:
     def named(path: str | os.PathLike[str], steps: int = 0) -> "JobFile":
         """Returns the file at a path, unless it is the one that is making the call as it is loaded."""
         processes.open_standard_streams()
-        here, real = Surroundings.here(), os.path.realpath(path)
+        here, real = Surroundings.here(), original_of(os.path.realpath(path))
         if real in (outer := here.environment.get(_OUTER_JOBS_VARIABLE, "").splitlines()):
             raise BadInput(f'{path} names itself as a job when it is run. Put that under `if __name__ == "__main__":`.')
         environment = here.environment | {_OUTER_JOBS_VARIABLE: "\n".join([*outer, real])}

@@ -229,9 +229,11 @@ def _attributes_of(value: Any) -> dict[str, Any] | None:
 
 def _is_filled_by_use(owner: Any, key: Any, value: Any) -> bool:
     """Tells whether an attribute is certainly no setting: a cache that holds what it should, or a serial number."""
+    if key in getattr(type(owner), "_working_state", ()):
+        return True
     if isinstance(cached := getattr(type(owner), str(key), None), cached_property):
         return _hash_value(cached.func(owner)) == _hash_value(value)
-    return key in getattr(type(owner), "_working_state", ()) or type(value).__module__ == "flax.ids"
+    return type(value).__module__ == "flax.ids"
 
 
 def _array_parts(value: Any) -> Iterable[Any]:
