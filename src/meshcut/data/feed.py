@@ -46,8 +46,6 @@ class Feed:
     `weights`, `batch_size` and `length` may each map the numbers of batches to the value from there on.
     """
 
-    _working_state = ("stages", "_names", "_reader_from", "_first_record")
-
     def __init__(
         self,
         sources: Any,

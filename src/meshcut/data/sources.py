@@ -25,7 +25,7 @@ _recordings: dict[object, tuple[int, list["Source"]]] = {}
 class Source(abc.ABC):
     """Records in an order. A feed reads any source. One that knows its batch size is also a `batch` function."""
 
-    _working_state = ("like", "order_hash", "opened_by", "of_batches", "_beginning", "_reader_for")
+    _working_state = ("opened_by",)
     """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
     name: str | None = None
     """What a Schedule and `--place` know it by. In a Feed, its key counts."""

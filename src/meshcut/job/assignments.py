@@ -232,7 +232,8 @@ def _is_filled_by_use(owner: Any, key: Any, value: Any) -> bool:
     if key in getattr(type(owner), "_working_state", ()):
         return True
     if isinstance(cached := getattr(type(owner), str(key), None), cached_property):
-        return _hash_value(cached.func(owner)) == _hash_value(value)
+        is_meshcuts = cached.func.__module__.startswith("meshcut.")
+        return is_meshcuts or _hash_value(cached.func(owner)) == _hash_value(value)
     return type(value).__module__ == "flax.ids"
 
 
