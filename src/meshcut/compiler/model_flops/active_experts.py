@@ -79,7 +79,7 @@ def _union(parts: Iterable[_Places]) -> _Places:
 def active_shares(index: Index) -> dict[Op, float]:
     """Returns the needed share of each forward `dot_general`."""
     ops = [op for op in index.position if op.primitive and op.results and not op.source.is_backward]
-    ops = [op for op in ops if all(map(_holds_real_numbers, op.results))]
+    ops = [op for op in ops if all(map(_holds_real_numbers, (*op.operands, *op.results)))]
     flow = _Flow(index)
     for op in ops:
         flow.follow_held(op)
