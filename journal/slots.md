@@ -34,6 +34,60 @@ and a successor believes only what its direct predecessor stood by. So a rollbac
 
 **The leader grants keeps as it grants saves,** from the measured time of a copy: 1.2% of the time, or Young's interval once the run has failed. Short steps are kept once in a window, since the older slot is freed by the next grant.
 
+## What it gains
+
+Four machines of one worker, with 432 MB each, a spare and a standby, in network namespaces on an idle host. A step took 1.3 s on the native engine and 2.8 s on jax.
+Seconds lost to one kill, as the mean and the range of six, with the two builds run in turn:
+
+| | 0.2.0 | With slots |
+|---|--:|--:|
+| Worker, native | 12.4 (8.1 to 21.7) | 7.4 (4.2 to 11.2) |
+| Leader, native | 17.4 (7.4 to 26.9) | 8.8 (6.5 to 13.0) |
+| Worker, jax | 10.3 (6.4 to 13.7) | 9.0 (3.9 to 19.2) |
+| Leader, jax | 17.3 (7.2 to 27.8) | 8.4 (2.9 to 15.2) |
+
+Every repeated step gave the same loss. **The target of one step and 1.5 s is missed on this job.** A copy takes over 0.1 s, so 1.2% pays for one step in about nine. Half of the 24 kills came before the first keep after a commit, and gained nothing.
+A job whose step takes over 80 copies keeps every step. With 1.6 MB a worker and steps of 0.3 s, a killed worker repeated none.
+
+Those runs counted the distance to the next keep from the last save, which left up to half of the 1.2% unspent. Keeps are now earned at a steady rate, and put off only when a save has just been made. In the simulator, with that job's times
+and a commit every 19 or 24 steps, a fault then repeats 2.9 or 3.4 steps on average, where it repeated 4.3 or 4.0. That has not been measured on real workers.
+
+## What it costs
+
+`benchmarks/slots.py`, four runs of each build in turn, as the median and range of the mean step in ms:
+
+| Job | 0.2.0 | With slots |
+|---|--:|--:|
+| `short` | 4.75 (4.04 to 5.01) | 3.88 (3.53 to 3.99) |
+| `small` | 48.0 (43.6 to 49.3) | 44.3 (43.3 to 45.2) |
+| `adam` | 119 (109 to 124) | 109 (108 to 110) |
+| `long` | 4,420 (4,340 to 4,520) | 4,160 (3,690 to 4,410) |
+| `short`, jax | 14.4 (11.9 to 16.3) | 11.3 (9.4 to 12.3) |
+| `small`, jax | 86.1 (77.1 to 87.7) | 78.0 (76.0 to 78.9) |
+
+**This shows no gain, and cannot show a loss of 1.5%:** the host withheld more processor time from the runs of 0.2.0. The one pair that it treated alike differed by -7% to +2.3%. So the limit rests on the budget, which is set from measured copies.
+Timed inside the workers on a busy host, copies took 0.2% of the time for `short`, 0.8 to 1.0% for `small`, 1.0 to 1.1% for `adam`, and 0.7 to 1.0% for `small` on jax.
+The first fill of each slot also allocates its pages, once in a worker's life, which the budget leaves out.
+
+## Writing in place: not reached
+
+A step could write its new state straight into the other slot. Only [a prototype](slots/in_place.py) of one worker's step was built, in plain JAX. On one idle core, with 432 MB:
+
+| Rows in a batch | The step, donating its state | A copy and its hash | The step, into a slot | Its hash |
+|--:|--:|--:|--:|--:|
+| 8 | 252 ms | 108 ms | 90 ms | 24 ms |
+| 192 | 519 ms | 105 ms | 357 ms | 23 ms |
+
+The guess was that writing elsewhere would be a little slower, and an earlier trial of Adam alone had lost 5 to 16 ms. Here it is 160 ms *quicker*, because XLA copies two of the three leaves aside (288 MB) before it can update them in place.
+Plain JAX also takes fresh pages for those at each call, so the gap overstates what Meshcut's workers would gain. Still, **in place is probably the better design for dense training, and the only one that keeps every step of this job.** It needs:
+
+- a second form of the step, since frozen leaves must not be written again, and a job with no room must still donate. The two forms must give the same bits, or be pinned by the run;
+- an allocator that puts XLA's results in the agent's file, and on GPUs a copy to the host beside the next step;
+- a third slot, or a wait for the leader after each step, since step n + 1 overwrites n - 1 before the leader has kept n;
+- a cheaper check than a hash of every step, which alone is 1.8% here.
+
+None of that touches the protocol but `SlotFilled`. Copies on a partner would need `Slot` to name a machine, and `Keeping.choose` to count them.
+
 ## What went wrong on the way
 
 - The record of a kept step first travelled with the next grant. When batches were the limit there was none for 0.3 s, and a killed leader cost two steps. Long steps now send it at once.

@@ -200,7 +200,7 @@ def test_a_resume_is_not_refused_for_the_commands_own_rounding_or_for_what_the_m
 def test_a_new_loader_must_make_the_batches_that_the_old_one_made(tmp_path, start, victim, changed):
     """If the coordinator is lost too, the steps are replayed, and only the agent remembers their first time."""
     (tmp_path / ".meshcutignore").write_text("data/")
-    run = start("--commit-every=100", kind="rows", waits_at=5)
+    run = start("--commit-every=100", "--memory=3MB", kind="rows", waits_at=5)  # That leaves no room for slots.
     eventually(lambda: len(run.events("step")) == 5 and (tmp_path / "data/loader").exists())
     write_data(tmp_path / "data", changed)
     (tmp_path / "data/go").touch()

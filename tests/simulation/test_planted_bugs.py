@@ -8,6 +8,7 @@ import pytest
 
 from meshcut.checkpoint import CommitLog, CopyService, Retained, Shards
 from meshcut.checkpoint.log.files import FileLog
+from meshcut.checkpoint.shards.listing import Listing
 from meshcut.checkpoint.shards.reuse import ShardWriter
 from meshcut.checkpoint.store import FileStore
 from meshcut.runtime.protocol import WorkerLease
@@ -103,6 +104,8 @@ def test_the_simulator_catches(name, monkeypatch):
     plant(monkeypatch, *patch)
     if name == "a save is reported before it is copied":  # The recount alone would keep such a save from its commit.
         monkeypatch.setattr(coordinator, "check_copies", lambda *_: None)
+    if name == "the latest commit is collected when its generation ends":  # The listing alone would pass it over.
+        plant(monkeypatch, Listing, "take_garbage", "bisect.bisect_right(", "bisect.bisect_left(")
     for seed in range(MOST_SEEDS):
         try:
             play_seed(seed)
