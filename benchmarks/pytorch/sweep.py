@@ -71,7 +71,7 @@ def _with_all_experts(model):
     """In bfloat16 a token's best experts often tie, and rounding would choose among them."""
     for each in model.modules():
         if hasattr(each, "top_k"):
-            each.top_k = 4
+            each.top_k = model.config.num_experts_per_tok = 4
     return model
 
 
