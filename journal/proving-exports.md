@@ -31,6 +31,24 @@ None of these was built.
 - **That a loader only cuts, joins and casts.** BERT's pads its bias by nothing. Seven of the first 37 architectures were refused for that.
 - **That `eval()` only sets flags.** Transformers' can drop a patched `forward`, which would hide it from the comparison. The flags are set directly.
 - **That any cast is harmless.** A float32 base that was loaded in bfloat16 and widened again has other values, and an older test demanded that it be left out. Casts that lose digits are now counted.
+- **That the opened model is the reader's.** It is built in the job's process, so an independent test's patch to `LlamaAttention.__init__` was in both models, and the export passed with a loss of 4.52 for 4.02.
+  `patches.py` now notes the user's code that runs in the loader, and classes that are not their file's. Opening the draft in a fresh process would also see a constant that was set in the library, but costs its imports and a comparison across processes.
+- **That a step calls its model.** One that calls `model.forward` hid a patch to that method.
+
+## What it costs and finds
+
+`python -m benchmarks.pytorch.export_proof MODEL [--lora]` gives seconds of CPU for one run each, on a loaded machine. Planning and compiling come on top, and have not changed.
+
+| Model | Recording the job, in 0.2.0 | Describing, in 0.2.0 | Describing and proving | Memory that the proof adds |
+|---|---|---|---|---|
+| Llama, 8B | 25.6 | 0.8 | 4.2 | none |
+| Llama, 70B | 62.8 | 2.1 | 9.8 | none |
+| The same, with LoRA | 92.6 | 10.2 | 20.1 | none |
+| Qwen3's mixture, 235B | 107.1 | 32.8 | 53.9 | 0.37 GB |
+
+These were taken before `patches.py` was added. A resume pays the same, since the library or the base may have changed.
+
+SWEEP
 
 ## Buckets
 

@@ -1,5 +1,6 @@
 """An exported folder opens, in its own library, as the model that was trained. Otherwise the export is refused."""
 
+import functools
 import json
 import re
 from pathlib import Path
@@ -135,15 +136,39 @@ def test_a_step_that_calls_only_parts_of_the_model_is_compared_by_those(change):
     assert bool(job_of(model, by_parts).model_folder().difference) == bool(change)
 
 
+def test_a_patched_forward_is_found_if_the_step_calls_it_directly():
+    def model():
+        forward = (made := tiny("llama")).forward
+        made.forward = lambda ids: hf.modeling_outputs.CausalLMOutput(logits=forward(ids).logits / 4)
+        return made
+
+    assert "something else" in job_of(model, lambda model: model.forward(IDS).logits).model_folder().difference
+
+
 def test_a_decoder_that_takes_its_inputs_from_the_labels_is_compared_with_them():
     config = hf.T5Config(vocab_size=40, d_model=8, d_kv=4, d_ff=8, num_layers=1, num_heads=2, decoder_start_token_id=0)
     kind = hf.T5ForConditionalGeneration
     assert_opens(lambda: kind(config), kind.from_pretrained, lambda model: model(IDS, labels=IDS).logits)
 
 
-def test_a_patch_to_the_librarys_own_class_is_found(monkeypatch):
-    monkeypatch.setattr(hf.models.llama.modeling_llama.LlamaRMSNorm, "forward", lambda self, x: self.weight * x.tanh())
-    assert "test_proved_exports.py" in job_of(lambda: tiny("llama")).model_folder().difference
+@pytest.mark.parametrize("patch", ["forward", "constructor", "class", "function"])
+def test_a_patch_to_the_library_itself_is_found(monkeypatch, patch):
+    llama = hf.models.llama.modeling_llama
+
+    @functools.wraps(construct := llama.LlamaAttention.__init__)
+    def with_another_scale(self, *args, **kwargs):
+        construct(self, *args, **kwargs)
+        self.scaling = 2.0
+
+    if patch == "forward":
+        monkeypatch.setattr(llama.LlamaRMSNorm, "forward", lambda self, x: self.weight * x.tanh())
+    if patch == "constructor":
+        monkeypatch.setattr(llama.LlamaAttention, "__init__", with_another_scale)
+    if patch == "class":
+        monkeypatch.setattr(llama, "LlamaRMSNorm", torch.nn.LayerNorm)
+    if patch == "function":
+        monkeypatch.setattr(llama, "rotate_half", lambda x: x.flip(-1))
+    assert "this job" in job_of(lambda: tiny("llama")).model_folder().difference
 
 
 class Squashed(hf.LlamaForCausalLM):

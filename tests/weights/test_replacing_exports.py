@@ -196,8 +196,8 @@ def test_an_upload_of_an_adapter_and_its_base_that_fails_at_any_request_can_be_r
             break
         proxy.fault = lambda *_: None
         assert steps_in(contents(out)) is None
-        export(run, 1, out, WITH_BASE)
-        assert steps_in(contents(out)) == (1, 1) and len(contents(out)) == 5
+        export(run, 2, out, WITH_BASE)
+        assert steps_in(contents(out)) == (2, 2) and len(contents(out)) == 5
     assert first == 5
 
 

@@ -76,8 +76,8 @@ class Upload:
 
     def _is_finished(self, folder: ModelFolder) -> bool:
         """Tells whether a reader could load anything here. It looks for a config, unless the folder has none."""
-        if any(_is_config(name) for name in folder.files if "/" not in name):
-            return any(map(_is_config, self._taken))
+        if any(map(_is_top_config, folder.files)):
+            return any(map(_is_top_config, self._taken))
         return not all(map(huggingface.is_shard, self._taken))
 
     def _require_one_switch(self, changed: Iterable[str], files: Mapping[str, Content]) -> None:
@@ -132,7 +132,7 @@ class Upload:
         return is_description and self._bucket.get(name)[0] == copy.read_bytes()
 
     def _put_in_order(self, files: Mapping[str, Path]) -> None:
-        for name in sorted(sorted(files), key=_turn):
+        for name in sorted(files, key=lambda name: (_turn(name), "/" not in name, name)):
             self._put(name, functools.partial(_content_of, files[name]))
 
     def orbax(self, selection: Selection) -> None:
@@ -185,8 +185,8 @@ def _scratch() -> contextlib.AbstractContextManager[Path]:
     return private_folder(Path(tempfile.gettempdir()), "meshcut-export", 0o700)
 
 
-def _is_config(name: str) -> bool:
-    return _LAST_FILES.get(Path(name).name) == _CONFIG
+def _is_top_config(name: str) -> bool:
+    return _LAST_FILES.get(name) == _CONFIG
 
 
 def _is_run(folder: ObjectPath) -> bool:

@@ -14,6 +14,7 @@ from meshcut.frontend.torch import adapters
 from meshcut.frontend.torch.exports.opening import Loader, load_adapted, load_model, open_draft
 from meshcut.frontend.torch.exports.operations import compare_operations
 from meshcut.frontend.torch.exports.pairs import WRAPPED, Pairing, pytorchs_wrappers, taken_off
+from meshcut.frontend.torch.exports.patches import refuse_replaced_classes, refuse_users_code
 from meshcut.frontend.torch.exports.proof import Rounds, compare_configs, compare_tensors, paired_tensors
 from meshcut.frontend.torch.exports.trained import Differs, Trained
 from meshcut.frontend.torch.folder import Layout, saved_folder
@@ -112,6 +113,9 @@ class Part:
         except Exception as error:  # The folder is then still to be had with --unproved.
             raise Differs.of_error("its weights cannot be compared", error) from error
         try:
+            refuse_replaced_classes(opened.model)
+            if hasattr(type(adapters.base_of(opened.model)), "from_pretrained"):
+                refuse_users_code(opened.model, opened.users_files)
             compare_operations(self._trained, pairing, equal)
         except Differs as error:
             raise _OtherOperations(*error.args) from error

@@ -16,6 +16,7 @@ import jax
 import torch
 
 from meshcut.frontend.torch.adapters import adapters_of, bare_base, is_from, is_peft_model
+from meshcut.frontend.torch.exports.patches import noting_users_code
 from meshcut.frontend.torch.exports.trained import Differs
 from meshcut.frontend.torch.loading import DescribedFile, Stored, loading_lazily
 from meshcut.frontend.torch.preprocessing import Published, write_files
@@ -38,6 +39,8 @@ class Opened(NamedTuple):
     """The arrays that it has read from files outside the folder, such as an adapter's base."""
     arrays: dict[Call, FolderArray]
     """The arrays that it has read from the folder."""
+    users_files: set[str]
+    """The user's files whose code it has run."""
 
 
 def open_draft(folder: ModelFolder, load: Loader) -> Opened:
@@ -47,7 +50,13 @@ def open_draft(folder: ModelFolder, load: Loader) -> Opened:
         files = _write(folder.placed_at(top), top)
         replay = Replay(jax.eval_shape(jax.random.key, 0))
         try:
-            with _silence(), jax.core.eval_context(), replay, loading_lazily(replay, (), files) as stored:
+            with (
+                _silence(),
+                jax.core.eval_context(),
+                replay,
+                loading_lazily(replay, (), files) as stored,
+                noting_users_code() as users_files,
+            ):
                 model = load(top)
         except Exception as error:
             failure = Differs.of_error("its loader would fail", error)
@@ -55,7 +64,8 @@ def open_draft(folder: ModelFolder, load: Loader) -> Opened:
     if not isinstance(model, torch.nn.Module):
         raise Differs(f"its loader would return a {type(model).__name__}")
     arrays = {call: files[each.path].arrays[each.name] for call, each in stored.items() if each.path in files}
-    return Opened(model, replay, {call: each for call, each in stored.items() if call not in arrays}, arrays)
+    others = {call: each for call, each in stored.items() if call not in arrays}
+    return Opened(model, replay, others, arrays, users_files)
 
 
 def _write(folder: ModelFolder, top: Path) -> dict[str, DescribedFile]:

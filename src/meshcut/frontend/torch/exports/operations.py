@@ -7,6 +7,7 @@ the same weights. So a hook, a wrapper or a replaced method matters only if it c
 import contextlib
 import sys
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial, update_wrapper
 from typing import Any, NamedTuple
 from unittest import mock
 
@@ -15,8 +16,9 @@ from torch.nn import Module
 
 from meshcut.frontend.sources import model_frames
 from meshcut.frontend.torch import tensors
-from meshcut.frontend.torch.adapters import base_of, is_peft_model
+from meshcut.frontend.torch.adapters import is_peft_model
 from meshcut.frontend.torch.exports.pairs import Pair, Pairing, Place, own_tensors
+from meshcut.frontend.torch.exports.patches import refuse_users_code
 from meshcut.frontend.torch.exports.sameness import Sameness
 from meshcut.frontend.torch.exports.trained import Differs, Trained
 from meshcut.frontend.torch.heap import Snapshot
@@ -24,7 +26,7 @@ from meshcut.frontend.torch.recordings import calls_behind
 from meshcut.frontend.torch.replay import Replay
 from meshcut.frontend.torch.values import Call, Value, next_serial
 from meshcut.frontend.torch.views import Geometry
-from meshcut.own_code import is_users_class, is_users_file
+from meshcut.own_code import is_users_file
 
 
 class _Use(NamedTuple):
@@ -76,13 +78,11 @@ def compare_operations(trained: Trained, pairing: Pairing, equal: Sequence[tuple
 
 
 def _uses_in(step: Callable[[], object], part: Module) -> list[_Use]:
-    """Runs a step, and returns its outermost calls of a model's modules."""
+    """Runs a step, and returns its outermost calls of a model's modules, or of their `forward`."""
     modules, uses, call, depth = set(part.modules()), list[_Use](), Module.__call__, 0
 
-    def noting(module: Module, /, *args: Any, **kwargs: Any) -> Any:
+    def noting(module: Module, run: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         nonlocal depth
-        if module not in modules:
-            return call(module, *args, **kwargs)
         if not depth:
             autocast = torch.get_autocast_dtype("cpu") if torch.is_autocast_enabled("cpu") else None
             uses.append(_Use(module, args, kwargs, autocast))
@@ -90,11 +90,19 @@ def _uses_in(step: Callable[[], object], part: Module) -> list[_Use]:
                 raise _Seen
         depth += 1
         try:
-            return call(module, *args, **kwargs)
+            return run(*args, **kwargs)
         finally:
             depth -= 1
 
-    with contextlib.suppress(_Seen), mock.patch.object(Module, "__call__", noting):
+    def calling(module: Module, /, *args: Any, **kwargs: Any) -> Any:
+        run = partial(call, module)
+        return noting(module, run, *args, **kwargs) if module in modules else run(*args, **kwargs)
+
+    with contextlib.suppress(_Seen), contextlib.ExitStack() as stack:
+        stack.enter_context(mock.patch.object(Module, "__call__", calling))
+        for module in modules:
+            forward = update_wrapper(partial(noting, module, module.forward), module.forward)
+            stack.enter_context(mock.patch.dict(vars(module), forward=forward))
         step()
     return uses
 
@@ -160,9 +168,7 @@ def _compare_use(replay: Replay, ours: dict[str, Value], module: Module, use: _U
     if elements[0] != elements[1]:
         call = same.first_difference(got, wanted) or same.first_difference(wanted, got)
         raise Differs(f"it would compute something else{_line_of(call)}")
-    if not is_users_class(type(base_of(whole))):
-        for file in _users_files(calls_behind(got, lambda call: call.serial < start)):
-            raise Differs(f"it computes with code from {file}, which only this job puts into the library")
+    refuse_users_code(whole, _users_files(calls_behind(got, lambda call: call.serial < start)))
 
 
 def _users_files(calls: Sequence[Call]) -> Iterator[str]:
