@@ -48,7 +48,8 @@ None of these was built.
 
 These were taken before `patches.py` was added. A resume pays the same, since the library or the base may have changed.
 
-SWEEP
+Of 315 cases of `benchmarks/pytorch/sweep.py` that could be recorded, which include every architecture, 308 were proved. Four were rightly refused, because the sweep changed a router's `top_k` and not its config, which it now does too.
+Youtu's and Funnel's loaders zero a trained row of the embeddings, in eager PyTorch too, so those are rightly refused. Zaya's overwrites an element of a frozen buffer with the value that it already has, and is refused needlessly.
 
 ## Buckets
 
