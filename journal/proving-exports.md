@@ -33,6 +33,7 @@ None of these was built.
 - **That any cast is harmless.** A float32 base that was loaded in bfloat16 and widened again has other values, and an older test demanded that it be left out. Casts that lose digits are now counted.
 - **That the opened model is the reader's.** It is built in the job's process, so an independent test's patch to `LlamaAttention.__init__` was in both models, and the export passed with a loss of 4.52 for 4.02.
   `patches.py` now notes the user's code that runs in the loader, and classes that are not their file's. Opening the draft in a fresh process would also see a constant that was set in the library, but costs its imports and a comparison across processes.
+- **That the device makes no difference.** A move of an expanded tensor is a copy on the mesh and nothing on the host, so the opened model takes the trained one's devices too.
 - **That a step calls its model.** One that calls `model.forward` hid a patch to that method.
 
 ## What it costs and finds

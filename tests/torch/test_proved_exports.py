@@ -257,6 +257,16 @@ def test_the_tokenizer_is_the_one_that_the_job_has_changed():
     assert hf.AutoTokenizer.from_pretrained("out").pad_token_id == 36
 
 
+def test_so_it_is_if_only_its_rules_differ_and_the_model_is_named_through_a_link():
+    from tokenizers.normalizers import Lowercase
+
+    publish_with_a_tokenizer("base")
+    Path("link").symlink_to("base")
+    tokenizer = hf.AutoTokenizer.from_pretrained("base")
+    tokenizer.backend_tokenizer.normalizer = Lowercase()
+    assert b"Lowercase" in job_of(lambda: Model.from_pretrained("link")).model_folder().files["tokenizer.json"]
+
+
 def test_a_grown_model_does_not_get_the_published_tokenizer():
     def model():
         (made := Model.from_pretrained("base")).resize_token_embeddings(44, mean_resizing=False)

@@ -1,6 +1,7 @@
 """Finds the tokenizer, or the processor of images or sound, that goes into a model's export."""
 
 import contextlib
+import json
 import os
 import re
 import sys
@@ -88,17 +89,13 @@ class Preprocessing:
 
     def _used(self, name: str, top: Path | None) -> list[Any]:
         """Returns the tokenizers that the job's code holds, and has loaded from the same place as a model."""
-        if not (module := sys.modules.get("transformers.tokenization_utils_base")):
-            return []
-        found = Snapshot(self._roots, most_items=LEAST_DATASET).instances(module.PreTrainedTokenizerBase)
-        return [each for each in found if each.name_or_path == name or Path(original_of(each.name_or_path)) == top]
         kind = _tokenizer_class()
         found = Snapshot(self._roots, most_items=LEAST_DATASET).instances(kind) if kind else []
         return [each for each in found if each.name_or_path == name or _is_at(each.name_or_path, top)]
 
 
 def _is_at(name: str, folder: Path | None) -> bool:
-    return folder is not None and os.path.isdir(name) and folder.samefile(name)
+    return folder is not None and bool(name) and os.path.realpath(folder) == os.path.realpath(original_of(name))
 
 
 def _tokenizer_class() -> type | None:
@@ -112,10 +109,13 @@ def _saved(tokenizer: Any) -> dict[str, bytes]:
 
 
 def _has_changed(tokenizer: Any, files: Mapping[str, bytes]) -> bool:
-    """Tells whether a tokenizer has other tokens or templates than the one that some files hold."""
+    """Tells whether a tokenizer has other tokens, rules or templates than the one that some files hold."""
 
     def meaning(each: Any) -> Any:
-        return each.get_added_vocab(), len(each), each.special_tokens_map, each.chat_template
+        backend = json.loads(each.backend_tokenizer.to_str()) if hasattr(each, "backend_tokenizer") else {}
+        stages = backend | {"padding": None, "truncation": None}  # Each call sets those.
+        ends = each.num_special_tokens_to_add()
+        return stages, ends, each.get_added_vocab(), len(each), each.special_tokens_map, each.chat_template
 
     with tempfile.TemporaryDirectory() as directory:
         write_files(Path(directory), files)

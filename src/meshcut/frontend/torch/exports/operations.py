@@ -108,14 +108,15 @@ def _uses_in(step: Callable[[], object], part: Module) -> list[_Use]:
 
 
 def _share(replay: Replay, equal: Sequence[tuple[Pair, Place]]) -> None:
-    """Gives the opened model's tensors the values, dtypes and strides that the trained ones have now."""
+    """Gives the opened model's tensors the values, dtypes, strides and devices that the trained ones have now."""
     for pair, place in equal:
         ours, theirs = own_tensors(pair.trained).get(place), own_tensors(pair.opened).get(place)
         if ours is not None and isinstance(theirs, tensors.TracedTensor) and theirs.is_leaf:
             geometry = Geometry.of(ours)
             if not geometry.fills(ours.untyped_storage().nbytes()):
                 geometry = Geometry.contiguous(ours.shape, ours.dtype)
-            theirs.requires_grad_(False).data = replay.bind(tensors.empty(geometry), replay.value(ours))
+            twin = replay.bind(tensors.empty(geometry), replay.value(ours))
+            theirs.requires_grad_(False).data = twin.to(ours.device)  # A move between devices is a copy.
             theirs.requires_grad_(ours.requires_grad)  # PyTorch goes by that in choosing a product's kernel.
 
 
