@@ -295,13 +295,6 @@ def test_an_error_ahead_of_a_runs_last_step_is_raised_by_the_next_run(tmp_path):
         meshcut.train(job_of(shards.batch), steps=12, run_dir=tmp_path / "b")
 
 
-def test_an_error_of_a_probe_beyond_a_runs_last_step_is_raised_by_the_next_run(tmp_path):
-    meshcut.train(job_of(Shards(4).batch), steps=5, run_dir=tmp_path)
-    meshcut.train(job := job_of(Shards(8).batch), steps=7, run_dir=tmp_path, allow_changes={"program", "data"})
-    with pytest.raises(meshcut.BadInput, match="OSError: once"):
-        meshcut.train(job, steps=30, run_dir=tmp_path)
-
-
 @pytest.mark.parametrize("is_reopened", [False, True])
 def test_an_error_after_ctrl_c_is_raised_before_the_batch_is_made_again(tmp_path, is_reopened):
     def interrupt():

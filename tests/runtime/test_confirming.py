@@ -152,6 +152,7 @@ def test_a_base_that_is_lost_while_the_last_commit_waits_for_the_audit_is_writte
     with train(tmp_path / "run", job=job, mesh="data=1", steps=60) as run:
         run.result()
     (tmp_path / "wait").touch()
+    (tmp_path / ".meshcutignore").write_text("wait")
     with train(run.run_dir, job=job, mesh="data=1", steps=62) as run:
         eventually(lambda: run.events("commit")[-1]["step"] == 62)
         lose(run.run_dir, checkpoint.open_log(run.run_dir).latest.bases[0].step)
