@@ -177,6 +177,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [One way in for every batch](one-feed.md)
 - [A job runs in a copy, and a job object on its caller's thread](project-copy.md)
 - [Keeping a PyTorch job's Python honest for the whole run](pytorch-wall.md)
+- [Running a PyTorch step's Python for each batch, what a step gets, and its seeds](pytorch-tape.md)
 - [Every place that deletes or overwrites](what-is-deleted.md)
 - [Proving that an export opens as the trained model](proving-exports.md)
 

@@ -1,5 +1,7 @@
 # Keeping a PyTorch job's Python honest for the whole run
 
+The sentry and its trials have since given way to [the tape](pytorch-tape.md).
+
 **The problem.** The front end ran the user's Python a few times, and then trusted that sample. Independent tests found 19 jobs that exited with 0 and had trained or reported something else than
 eager PyTorch. `meshcut check` passed all ten that it was given.
 

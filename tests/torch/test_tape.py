@@ -1,12 +1,12 @@
 """Whatever changes a step's arithmetic stops the run at that very step, and whatever does not is allowed."""
 
 import ctypes
+import functools
 import gc
 import logging
 import os
 import sys
 import threading
-from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -82,7 +82,7 @@ def test_a_late_step_that_does_anything_else_is_the_first_to_be_refused(name, re
         return metrics
 
     matmul = torch.backends.cuda.matmul
-    request.addfinalizer(partial(setattr, matmul, "fp32_precision", matmul.fp32_precision))
+    request.addfinalizer(functools.partial(setattr, matmul, "fp32_precision", matmul.fp32_precision))
     assert first_refused(with_a_late_flag(step, make=with_extras)) == (LATE if name else None)
 
 
@@ -105,7 +105,30 @@ def test_a_result_of_an_earlier_step_is_not_taken_for_the_same_formula_of_this_o
         return stateful_jobs.step(model, optimizer, doubled)
 
     cache = []
-    assert first_refused(with_a_late_flag(step)) == LATE + 1
+    assert first_refused(with_a_late_flag(step)) == LATE
+
+
+def test_a_step_that_sets_a_flag_for_the_next_is_itself_refused():
+    def step(model, optimizer, x, is_late):
+        metrics = stateful_jobs.step(model, optimizer, x, 1 + stage.is_second)
+        stage.is_second |= is_late
+        return metrics
+
+    stage = SimpleNamespace(is_second=False)
+    assert first_refused(with_a_late_flag(step)) == LATE
+
+
+def test_a_step_may_take_a_tensor_from_a_cached_function():
+    mask = functools.lru_cache(lambda size: torch.ones(size, size).tril())
+    job = built(step=lambda model, optimizer, x: stateful_jobs.step(model, optimizer, x @ mask(4)))
+    initial_state(job)
+    assert first_refused(job) is None
+
+
+def test_a_hook_that_batch_adds_to_a_weight_is_refused():
+    made = []
+    hooks = after(lambda n: n == LATE and made[0].weight.register_hook(torch.neg))
+    assert first_refused(built(make=lambda: made.extend(stateful_jobs.make()) or tuple(made), batch=hooks)) == LATE
 
 
 def test_a_compiled_variable_is_watched_at_every_step(tmp_path):
@@ -155,6 +178,32 @@ def test_an_evaluation_that_reads_what_batch_sets_is_refused_before_training():
     given = {"evaluate": lambda *_: {"step": now.n}, "eval_batch": batch}
     with pytest.raises(BadInput, match=r"now\.n"):
         initial_state(built(batch=after(lambda n: setattr(now, "n", n)), **given))
+
+
+OF_THE_LOOP = {
+    "frozen": lambda model, _: model.weight.requires_grad_(False),
+    "loaded": lambda model, _: model.load_state_dict({name: x * 0 for name, x in model.state_dict().items()}),
+    "hook": lambda model, _: model.weight.register_hook(torch.neg),
+}
+
+
+def assert_refused_in_an_open_loop(change):
+    model = stateful_jobs.net()
+    optimizer = torch.optim.Adam(model.parameters())
+    (job := built(make=lambda: (model, optimizer))).dialect.batch(batch(0), 0)
+    change(model, optimizer)
+    with pytest.raises(BadInput, match="outside make"):
+        job.dialect.batch(batch(1), 1)
+
+
+@pytest.mark.parametrize("name", OF_THE_LOOP)
+def test_a_loop_may_not_change_a_model_from_outside_make(name):
+    assert_refused_in_an_open_loop(OF_THE_LOOP[name])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The loop's own optimizer has no state to clear.")
+def test_a_loop_may_not_clear_the_state_of_an_optimizer():
+    assert_refused_in_an_open_loop(lambda _, optimizer: optimizer.state.clear())
 
 
 def test_a_pure_job_is_checked_only_at_its_start():

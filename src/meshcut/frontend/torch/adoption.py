@@ -43,8 +43,8 @@ def real_tensors(session: Session, written: Collection[str]) -> dict[str, torch.
     return found
 
 
-def adopt(session: Session, written: Collection[str], memory: SharedMemory) -> None:
-    """Puts a traced copy of each real tensor of the model in every place that holds it."""
+def adopt(session: Session, written: Collection[str], memory: SharedMemory) -> dict[str, torch.Tensor]:
+    """Puts a traced copy of each real tensor of the model in every place that holds it, and returns the real ones."""
     twins: dict[int, Any] = {}
     trained = {id(x) for each in session.optimizers for group in each.param_groups for x in group["params"]}
     for path, tensor in (real := real_tensors(session, written)).items():
@@ -61,3 +61,4 @@ def adopt(session: Session, written: Collection[str], memory: SharedMemory) -> N
         session.snapshot().replace(twins)
         if left := real_tensors(session, written):
             raise BadInput(f"{next(iter(left))} was made outside make(). Create and load the whole model inside it.")
+    return real

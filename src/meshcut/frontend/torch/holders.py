@@ -384,6 +384,8 @@ def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection
 
     def write(contents: dict[Any, Any]) -> None:
         held = read()
+        if any(type(each).__name__ == "_lru_list_elem" for each in (*held.values(), *contents.values())):
+            return  # This is the table of an `lru_cache`, whose links C would follow after they were freed.
         for key in held.keys() - contents.keys():
             del mapping[key]
         for key, value in contents.items():

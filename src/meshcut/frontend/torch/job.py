@@ -56,9 +56,9 @@ def job(
     evaluations: Mapping[str, Evaluation] | None = None,
     tokenizer: Any = None,
     batch_rules: Mapping[str, PartitionSpec] | None = None,
-    # It saves running the step's Python for each batch and each call, which takes about 7 ms a layer. It is off since
-    # a variable that changes would then be ignored, as under `jax.jit`. Turn it on for steps that are shorter than
-    # that, or under `meshcut.open`, once the job has run without it (journal/pytorch-tape.md).
+    # It saves running the step's Python for each batch and each call, which takes about 13 ms a layer. It is off
+    # since a variable that changes would then be ignored, as under `jax.jit`. Turn it on for steps that are shorter
+    # than that, or under `meshcut.open`, once the job has run without it (journal/pytorch-tape.md).
     pure: bool = False,
     **options: Any,
 ) -> Job:

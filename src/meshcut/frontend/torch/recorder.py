@@ -87,7 +87,8 @@ class Recorder:
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
             self.session = Session(code)
-        adopt(self.session, changing.real, replay.memory)
+        self.adopted = adopt(self.session, changing.real, replay.memory)
+        """The real tensors that the state begins as copies of, by their paths."""
         self._prepare_optimizers()
         self.schedule = self._start_schedule()
         self.before_callbacks: list[Snapshot] = []

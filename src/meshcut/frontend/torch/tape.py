@@ -37,6 +37,7 @@ from meshcut.frontend.torch.session import changes_between
 from meshcut.frontend.torch.tensors import TracedTensor
 from meshcut.frontend.torch.tripwires import Alarm
 from meshcut.frontend.torch.values import Value
+from meshcut.frontend.torch.watch import MOST_ITEMS, Watch
 
 TELL_THE_STEP = (
     "It is compiled once, so put what changes in the batch, as an array or a number in a dict, a list, a tuple or a "
@@ -59,7 +60,7 @@ class Tape:
         assert recorded.footprint
         self._run, self._phase, self._batches, self._recorded, self._function = run, phase, batches, recorded, function
         self._reached, self._assigned = recorded.footprint
-        self._memo = Memo()
+        self._memo, self._set_by_every_step = Memo(), set[str]()
         self._repeating: Recorded | None = None
         """The latest rerun that was found to repeat the recording."""
         self._title = f"`{getattr(function, '__name__', 'evaluate')}`" if function else "The step"
@@ -70,7 +71,24 @@ class Tape:
             """The tensors and numbers of the state whose variables each step assigns to."""
 
     def confirm(self, batch: Any, label: str) -> None:
-        """Refuses a batch with which Python now computes something else than was recorded. `label` names the batch."""
+        """Refuses a batch with which Python now computes something else than was recorded. `label` names the batch.
+
+        A step that sets a variable is run twice. If only the next step were refused, a resume would forget the cause.
+        """
+        if self._function:
+            return self._confirm_once(batch, label)
+        self._watch.restart()
+        self._confirm_once(batch, label)
+        changed = set() if self._watch.is_unchanged() else {each.path for each in self._watch.changed_variables()}
+        if not changed <= self._set_by_every_step:
+            self._confirm_once(batch, f"the step after {label}")
+            self._set_by_every_step = changed
+
+    @cached_property
+    def _watch(self) -> Watch:
+        return Watch(Snapshot(self._run.roots(), most_items=MOST_ITEMS))
+
+    def _confirm_once(self, batch: Any, label: str) -> None:
         try:
             again = self.rerun(batch)
             if self.is_repeated_by(again):
@@ -139,7 +157,7 @@ class Tape:
             elif not new.group.is_in_cache:
                 is_added = new.is_variable and not new.group.holder.is_sequence and new.key in new.group.contents
                 places += [new] if is_added else now.places_of(new.group.owner.thing)
-        return places
+        return [each for each in places if not isinstance(each.group.owner.thing, torch.Tensor)]  # C++ reads those.
 
     def _changed_text(self, batch: Any) -> str | None:
         first = leaves_of(self._batches.first)

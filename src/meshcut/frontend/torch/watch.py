@@ -1,4 +1,4 @@
-"""Finds quickly which of the scheduler's variables a call of `batch` has changed."""
+"""Finds quickly which of some variables a call has changed."""
 
 import operator
 from collections.abc import Hashable, Iterator
@@ -13,14 +13,14 @@ from meshcut.frontend.torch.holders import COPIED_BYTES, bytes_of, hash_of_bytes
 from meshcut.frontend.torch.loading import MOST_CONSTANT_BYTES
 from meshcut.frontend.torch.tensors import TracedTensor
 
-_MOST_ITEMS = 2000
+MOST_ITEMS = 2000
 
 
 class Watch:
     """Watches a snapshot's places, but for its data sets. It leaves most comparisons to one call of `==`."""
 
     def __init__(self, snapshot: Snapshot) -> None:
-        groups = [x for x in snapshot.groups() if len(x.contents) <= _MOST_ITEMS and _is_watched(x.owner.thing)]
+        groups = [x for x in snapshot.groups() if len(x.contents) <= MOST_ITEMS and _is_watched(x.owner.thing)]
         groups = [group for group in groups if not group.holder.is_fixed and not group.is_in_cache]
         self._snapshot, self._groups = snapshot, sorted(groups, key=lambda group: group.holder.live is None)
         self._live = [group.holder.live for group in groups if group.holder.live is not None]

@@ -1,0 +1,78 @@
+# Running a PyTorch step's Python for each batch
+
+**The problem.** [The wall](pytorch-wall.md) watched every variable that a step could reach, and recorded the step again when one changed. It was right only if its list of hiding places was complete, and each review found
+another. For a compiled library it had a budget of time, and then trained on. Four more wrong answers came from guessing what a step could see of a batch: its strides, its private attributes and its numbers.
+
+## The two designs
+
+- **The wall** of 0.2.0. [This patch](pytorch-tape/wall.patch) puts it back on 9cd4ca5f.
+- **The tape** runs the step's Python for each batch on tensors with no data, and compares the graph with the recording. No list of variables decides whether a step is right.
+
+`python -m benchmarks.pytorch.ordinary_jobs` has 30 jobs, each beside a plain eager loop. The model that wrote the tape wrote them too, knowing where the wall was weak, so the counts are no sample of users' code.
+
+| | The wall | The tape |
+|---|--:|--:|
+| Of 23 jobs that one program can run: right | 10 | 23 |
+| Refused, stopped or crashed, needlessly | 13 | 0 |
+| Of 7 whose arithmetic changes: refused before the first step | 1 | 3 |
+| Stopped later, with no wrong step | 5 | 4 |
+| Crashed | 1 | 0 |
+| Wrong, of all 30 | 0 | 0 |
+| Known wrong answers in `docs/limits.md` | 5 | 0 of those |
+| A loader's time for a step of 2, 8 and 32 layers, in ms | 1.2, 1.9, 6.7 | 33, 105, 392 |
+| `train` at 8 layers of 512, three runs in turn, in ms a step | 700, 655, 699 | 701, 661, 716 |
+| At 32 layers of 256 | 794, 729, 797 | 755, 708, 787 |
+| At 8 layers of 16 | 6.0, 5.5, 6.0 | 105, 103, 105 |
+| Lines of source, with `deliver` | | 110 more |
+
+Of the sweep, only 85 cases were run with the tape, on a busy machine. None differed, and none was refused by the tape. Three were refused for their exports, which is [another matter](proving-exports.md).
+The tape first refused two of the 30, until the tripwire below was replaced. The wall's sweep was not run again; its results are those in `docs/figures.md`.
+
+**The tape was kept,** because it is right by construction and refuses far less. It loses on cost, and two aims were missed.
+
+- A step of over 0.5 s was to pay under 2%. That holds under `train` up to about 35 layers, since loaders work ahead. A deeper model whose step is shorter than 13 ms a layer waits for its loader.
+  Under `meshcut.open` nothing is known ahead, so the whole time is added. `pure=True` is the way out, and it is off because it ignores a change silently.
+- About 1,000 lines were to go. The seal, `callbacks.py` and `registries.py` were to be among them, and stayed. A tape compares only with its own process's recording, and a counter that is not in the state starts again with each process.
+  So without them a file that changes during a restart, or a count in a package, would have turned from a refusal or a right answer into a wrong one.
+
+The wall also refused some jobs sooner. A step that reads an epoch which `batch` sets stopped when the epoch first changed, and now stops when the arithmetic does.
+
+## What made it fast enough
+
+The first estimate, from a prototype on meta tensors, was 6 to 10 ms a layer. These are 8 layers in processor time, on a busy machine.
+
+| Version | Seconds |
+|---|--:|
+| A plain recording, with no snapshots and no tracer. AdamW's arithmetic on stand-in numbers took 60% | 0.75 |
+| With the memo: hash consing, a look-up for each operator, and one for a whole update of `torch.optim` | 0.16 |
+| With questions such as `x.shape` passing the function mode, and the state bound outside it | 0.14 |
+
+The memo's two kinds of look-up were not timed apart. What remains is mostly PyTorch's dispatch to Python, twice for each operator.
+
+| Tried or weighed | Why it lost |
+|---|---|
+| Comparing each operator with the next on a list, as the prototype did | It stops a step that computes a norm for a log now and then. Judging a mismatch by a second run lets a hidden counter pass the very step that differs. |
+| A tape of functions above autograd (not built) | It never runs a hook or a custom `backward`, which read variables too. |
+| Undoing a rerun's assignments | That was the first version. `GradScaler` fills a dict and then replaces it, so the old one came back full. A step's variables now go on, and only their tensors are put back. |
+| A tripwire for a number that counts the calls of `batch` | It refused a progress bar. The number is now raised by a billion, and the graph compared. |
+| Trusting the next step's refusal when a step sets a flag | That step was committed, and a resume forgot the flag. A step that sets a variable is now run twice. The figures above are from before this. |
+| Dropping the line of each forward call in a rerun | A backward formula may look at a batch's layout only if its forward line is a library's. Qwen3-VL was refused. |
+
+The audit does not confirm its batches, or a resume would take 0.4 s for each earlier step. So the check is `Job.confirm_step`, and not a part of `batch`. That also puts it after the lazy rows, whose loading may set a variable.
+
+## What a step gets
+
+`deliver` makes contiguous clones. Keeping each tensor's strides would make them part of the batch's type, and end a run whose first batch happened to be whole.
+The plan was to refuse every attribute and to make tensors of numbers. With the tape, a batch's other parts can simply be given to the rerun. Numbers stayed stand-ins, because `flag + flag` and `2 ** -count` mean something else for tensors, and stored runs would have had other programs.
+
+So some old cases end otherwise. A write to a slice of the data, or to a tensor that a batch holds twice, was refused, and now stays in the clone. `np.float64` arrives as a tensor in `check`'s loop too, and a Python float is rounded there.
+
+## Seeds
+
+| Option | Why not, or why |
+|---|---|
+| Fold the seed into `init`'s graph | `init` is part of the program. Stored runs would need a leaf to tell them from new ones, and a seed from the clock would make every resume another program. |
+| Fold it into the key that `init` gets | Chosen. A resume has its saved key, and nothing is recorded. A replay of a seeded run of 0.2.0 from step 0 differs. |
+| Let `torch.cuda.manual_seed` seed the one generator | Two models that `make` draws on the host, around such a call, would be equal. CUDA has a generator of its own once it is set apart. |
+
+PyTorch seeds each process at random, so a seed counts as given if it is below 2^32 or was also queued for CUDA, as `torch.manual_seed` does.
