@@ -12,21 +12,23 @@ another. For a compiled library it had a budget of time, and then trained on. Fo
 
 | | The wall | The tape |
 |---|--:|--:|
-| Of 23 jobs that one program can run: right | 10 | 23 |
-| Refused, stopped or crashed, needlessly | 13 | 0 |
+| Of 23 jobs that one program can run: right | 10 | 22 |
+| Refused, stopped or crashed, needlessly | 13 | 1 |
 | Of 7 whose arithmetic changes: refused before the first step | 1 | 3 |
 | Stopped later, with no wrong step | 5 | 4 |
 | Crashed | 1 | 0 |
 | Wrong, of all 30 | 0 | 0 |
-| Known wrong answers in `docs/limits.md` | 5 | 0 of those |
+| Known wrong answers in `docs/limits.md` | 5 | 1 new one, which the wall had too |
 | A loader's time for a step of 2, 8 and 32 layers, in ms | 1.2, 1.9, 6.7 | 33, 105, 392 |
 | `train` at 8 layers of 512, three runs in turn, in ms a step | 700, 655, 699 | 701, 661, 716 |
 | At 32 layers of 256 | 794, 729, 797 | 755, 708, 787 |
 | At 8 layers of 16 | 6.0, 5.5, 6.0 | 105, 103, 105 |
 | Lines of source, with `deliver` | | 110 more |
 
+Both refuse the job whose progress bar writes to a `StringIO`, since that grows in each step.
+
 Of the sweep, only 85 cases were run with the tape, on a busy machine. None differed, and none was refused by the tape. Three were refused for their exports, which is [another matter](proving-exports.md).
-The tape first refused two of the 30, until the tripwire below was replaced. The wall's sweep was not run again; its results are those in `docs/figures.md`.
+The wall's sweep was not run again; its results are those in `docs/figures.md`.
 
 **The tape was kept,** because it is right by construction and refuses far less. It loses on cost, and two aims were missed.
 
@@ -54,7 +56,7 @@ The memo's two kinds of look-up were not timed apart. What remains is mostly PyT
 | Comparing each operator with the next on a list, as the prototype did | It stops a step that computes a norm for a log now and then. Judging a mismatch by a second run lets a hidden counter pass the very step that differs. |
 | A tape of functions above autograd (not built) | It never runs a hook or a custom `backward`, which read variables too. |
 | Undoing a rerun's assignments | That was the first version. `GradScaler` fills a dict and then replaces it, so the old one came back full. A step's variables now go on, and only their tensors are put back. |
-| A tripwire for a number that counts the calls of `batch` | It refused a progress bar. The number is now raised by a billion, and the graph compared. |
+| A tripwire for a number that counts the calls of `batch` | It refused a step that prints the time of loading. The number is now raised by a billion, and the graph compared. |
 | Trusting the next step's refusal when a step sets a flag | That step was committed, and a resume forgot the flag. A step that sets a variable is now run twice. The figures above are from before this. |
 | Dropping the line of each forward call in a rerun | A backward formula may look at a batch's layout only if its forward line is a library's. Qwen3-VL was refused. |
 
