@@ -307,7 +307,7 @@ def _as_logged(outcome: Outcome, log: checkpoint.CommitLog, stopped_by: int) -> 
         log.refresh()
         latest = log.latest
     except (checkpoint.LogUnavailable, checkpoint.Damaged):
-        if outcome.committed_step is None:
+        if outcome.committed_step is None and not outcome.unsaved:
             raise Stopped(stopped_by) from None
         return outcome
     if latest and (outcome.committed_step is None or outcome.committed_step < latest.step):

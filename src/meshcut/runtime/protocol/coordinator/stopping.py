@@ -231,7 +231,7 @@ class Stopping:
         """The outcome is empty, unless steps are left unsaved."""
         state = self._lead.running
         if state is None or state.reported <= self._lead.start_step:
-            return Outcome(unsaved=self.unsaved)
+            return Outcome(self._lead.commits.step, unsaved=self.unsaved) if self.unsaved else Outcome()
         why = (state.save_error or "the storage or a machine made no progress").rstrip(".")
         return Outcome(error=f"Could not commit step {state.reported} before handing over: {why}. {_NEXT_LEADER}")
 
