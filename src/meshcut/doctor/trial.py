@@ -59,7 +59,9 @@ class Trial:
                 "gate": str(self._gate),
             }
             try:
-                result = train(replace(self._request, settings=settings), self._cluster, [self._observe])
+                result = train(
+                    replace(self._request, settings=settings, uses_slots=False), self._cluster, [self._observe]
+                )
             except MeshcutError as error:
                 if error.exit_code > 128:
                     raise

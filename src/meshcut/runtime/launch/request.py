@@ -159,6 +159,8 @@ class Training:
     """Another run, whose changes of mesh this one makes at the same steps and with the same plans."""
     commits_on_signal: bool = True
     """Whether Ctrl-C or SIGTERM waits for a commit. A temporary scratch run has no use for one."""
+    uses_slots: bool = True
+    """Whether a recovery may go on from slots. `meshcut doctor` needs one that reads a commit and repeats steps."""
     like: Run | None = None
     """A run whose plan and numerics a new one takes, although it begins at none of that run's commits."""
     inspect: Callable[["Compiled"], tuple["Compiled", Inspection]] | None = None

@@ -15,7 +15,7 @@ def expected_fill_s(program: Program, workers: int, room_bytes: int) -> float | 
     A caller that drives a run repeats its own orders after a fault, and a scratch run commits nothing.
     """
     bundle = program.bundle
-    if not bundle.slot_bytes or program.caller_port or program.inspection:
+    if not (bundle.slot_bytes and program.uses_slots) or program.caller_port or program.inspection:
         return None
     if workers * (bundle.process_bytes + bundle.slot_bytes) + OTHER_BYTES > room_bytes:
         return None
