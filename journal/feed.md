@@ -54,6 +54,10 @@ An independent test then found seven ways to repeat or skip examples with exit c
 | A renamed source in a later stage began again | Names were matched only under `--allow-change` | They always are. |
 | A new stream of paths took over another's place | The hash left out absolute paths | Their ends count, and a hash that leaves anything out moves no place to a new name. |
 
+Five more followed. A `Feed` took all the splits of a dataset for its sources, and is now refused them. A `Schedule` inside a function lost what 0.2.0 had moved. The answers of `--place` were not in the program's id.
+A PyTorch dataset had another fingerprint in a `Feed` than alone, so it began again under its new name, and `keep` was taken for a name with no place. Making all wrappers hash alike would be one more case for each,
+so unnamed data that gives way to named sources now needs an answer.
+
 ## Measurements
 
 [benchmarks/feed.py](../benchmarks/feed.py), on four cores of a busy machine.

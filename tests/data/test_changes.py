@@ -207,6 +207,24 @@ def test_a_source_keeps_its_order_whether_it_is_alone_or_in_a_feed(tokens):
         assert len({row[0] for row in run.rows("inputs")}) == 64
 
 
+@pytest.mark.parametrize(("answer", "first"), [("keep", 8), ("start", 0)])
+def test_unnamed_data_is_not_replaced_by_named_sources_without_an_answer(answer, first):
+    def build():
+        return Feed({"web": Examples(NUMBERS), "code": Examples(NUMBERS + 1000)}, batch_size=2)
+
+    run = Run().train(lambda: Examples(NUMBERS[:50], 2), 4)
+    with pytest.raises(BadInput, match="web=keep to go on with example 8"):
+        run.train(build, 5, may_change=True)
+    run.train(build, 5, place={"web": answer}).train(build, 6, place={"web": answer}).train(build, 7, may_change=True)
+    assert sorted(run.rows()[8:]) == [*range(first, first + 3), 1000, 1001, 1002]
+
+
+def test_a_name_that_has_no_place_cannot_keep_one():
+    run = Run().train(lambda: Feed({"web": Examples(NUMBERS[:50])}, batch_size=2), 4)
+    with pytest.raises(BadInput, match=r'has no place to keep\. The commit has "web" at 8'):
+        run.train(lambda: Feed({"pages": Examples(NUMBERS)}, batch_size=2), 5, place={"pages": "keep"})
+
+
 def test_unnamed_data_that_comes_back_goes_on():
     run = Run().train(lambda: Schedule({0: Examples(NUMBERS, 2), 2: Examples(NUMBERS + 1000, 2)}), 4)
     run.train(lambda: Examples(NUMBERS + 1000, 2), 5, may_change=True)

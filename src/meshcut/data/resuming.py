@@ -6,6 +6,7 @@ have changed is refused, until `--place` says where it goes on.
 
 import contextlib
 import functools
+import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from meshcut.errors import BadInput, DataFault
 IN_DOUBT = 0
 """The fingerprint of a source of which the commit does not show whether it has changed."""
 MOST_NOTES = 8
+_UNNAMED_NAMES = re.compile(rf"{UNNAMED}\d*")
 
 
 class Resumption:
@@ -50,6 +52,7 @@ class Resumption:
     def as_before(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
         """Returns the cursor for a job whose earlier batches are to be the run's. It raises if a source has changed."""
         cursor = self.renamed(cursor)
+        cursor = replace(cursor, sources=self._with_departed_aside(cursor.sources))
         self.require_unchanged(cursor, self.next_sources, reads_lanes=False)
         sources = {name: x if name in answers else replace(x, answer="") for name, x in cursor.sources.items()}
         return self._checked(replace(cursor, sources=sources))
@@ -61,6 +64,7 @@ class Resumption:
         """
         since = cursor.last_read if skips else self._step
         sources = {name: from_step(standing, since) for name, standing in self.renamed(cursor).sources.items()}
+        sources = self._with_departed_aside(self._with_heir(sources, answers))
         cursor = replace(cursor, since=since, sources=sources, called=(), replaced=(), offsets=())
         pending = self.pending(cursor, answers)
         self.require_unchanged(cursor, [name for name in self.next_sources if name not in answers], reads_lanes=True)
@@ -145,6 +149,34 @@ class Resumption:
             else:  # Other data may have the same hash.
                 kept |= {name: replace(sources[old], fingerprint=IN_DOUBT), _set_aside(old, sources[old]): sources[old]}
         return replace(cursor, sources=kept)
+
+    def _departed(self, sources: Mapping[str, Standing]) -> list[str]:
+        """Returns the names of the run's unnamed sources that the job no longer has."""
+        return [name for name in sources if name not in self._names and _UNNAMED_NAMES.fullmatch(name)]
+
+    def _with_heir(self, sources: dict[str, Standing], answers: Mapping[str, str]) -> dict[str, Standing]:
+        """Unnamed data may be among the new names in another form, so an answer has to say whether it is."""
+        departed, new = self._departed(sources), [name for name in self.next_sources if name not in sources]
+        heirs = [name for name in new if answers.get(name) == "keep"]
+        if len(heirs) == len(departed) == 1:
+            return sources | {heirs[0]: replace(sources[departed[0]], answer="")}
+        if departed and new and not answers.keys() & new and not self._feed.unnamed:
+            raise BadInput(
+                f'The run\'s data had no name, and none of the new sources is shown to be it. If "{new[0]}" is, give '
+                f"--place {new[0]}=keep to go on with example {examples_before(sources[departed[-1]]):,}, and likewise "
+                f"for another. If all are new, give --place {new[0]}=start."
+            )
+        if heirs and self._step:
+            known = ", ".join(f'"{x}" at {examples_before(sources[x]):,}' for x in list(sources)[:MOST_NOTES])
+            raise BadInput(
+                f'"{heirs[0]}" has no place to keep. The commit has {known or "none"}. Give it the name that it had, '
+                f"or --place {heirs[0]}=N."
+            )
+        return sources
+
+    def _with_departed_aside(self, sources: dict[str, Standing]) -> dict[str, Standing]:
+        departed = self._departed(sources)
+        return {_set_aside(name, each) if name in departed else name: each for name, each in sources.items()}
 
     def _is_hashed_whole(self, name: str) -> bool:
         source = self._feed.sources_of(name)[0]
