@@ -123,13 +123,12 @@ def tiny_model(tmp_path_factory):
     import tokenizers
     import transformers
 
-    from tests.torch.architectures import VOCABULARY, llama
-
     folder, words = tmp_path_factory.mktemp("model"), tokenizers.Tokenizer(tokenizers.models.BPE(unk_token="?"))
-    trainer = tokenizers.trainers.BpeTrainer(vocab_size=VOCABULARY, special_tokens=["?", "<end>"], limit_alphabet=30)
+    trainer = tokenizers.trainers.BpeTrainer(vocab_size=96, special_tokens=["?", "<end>"], limit_alphabet=30)
     words.train([str(EXAMPLES / "demo.txt")], trainer)
     transformers.PreTrainedTokenizerFast(tokenizer_object=words, eos_token="<end>").save_pretrained(folder)
-    llama().save_pretrained(folder)
+    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 2, "num_attention_heads": 4}
+    transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=96, **sizes)).save_pretrained(folder)
     return folder
 
 
