@@ -17,7 +17,7 @@ So a sampler is copied, and its state is compared before and after two passes. O
 **A short batch of a batch sampler** could be dropped, which loses the same examples in every pass of an unshuffled one. Joining all indices and cutting them anew breaks every later batch's grouping. Filling it from the start, as Accelerate does, repeats examples.
 Short batches are put together instead, so only those mix groups.
 
-**Workers.** PyTorch's pool follows one sampler from an epoch's start, and a machine asks for several ranges of each batch. A pool of futures that are keyed by range needs no such order. An iterable dataset does use PyTorch's pool, since its order depends on the workers.
+**Workers.** PyTorch's pool follows one sampler from an epoch's start, and a machine asks for several ranges of each batch. A pool of futures that are keyed by range needs no such order. An iterable dataset first used PyTorch's pool, since its order depends on the workers. But that pool raises from a signal handler when any worker dies, so the death of an idle one ended `train` with a traceback and 20 steps uncommitted. Each worker now has a plain pipe.
 
 **Global generators** are seeded for each example, which costs about 20 µs. Reading in bulk, and seeding only if a generator had moved, was rejected: `torch.initial_seed()` reads a seed without moving anything.
 A stream or a sampler has a private copy of the generators that goes on from draw to draw. Seeding it anew every few records would change a split such as `random.seed(0)` followed by `if random.random() < 0.9`.
@@ -46,7 +46,6 @@ In the tests, a resume after 720 records mapped 738 to 834 records without this,
 - The first version left out the `__iter__` of a subclass of `DataLoader`, with exit code 0. It is refused.
 - Shuffled Parquet sleeps for 5 s whenever an iterator is closed, which made a resume take 10.2 s. And a process that exits in the middle of a Parquet file hangs, with or without Meshcut.
   Iterators are now closed before the exit. With no pause after that, one exit of four aborted. With 0.5 s, none of twelve did.
-- PyTorch's workers took 5 s each to end if the garbage collector had closed their queues first.
 
 ## An evaluation's weights
 

@@ -106,6 +106,13 @@ def test_only_a_shuffled_stream_follows_the_seed_and_a_split_of_one_stays_apart(
     assert held_out.isdisjoint(ids("shuffled and skipped", 5, steps=160))
 
 
+def test_a_part_that_is_held_out_by_its_indices_stays_apart(load):
+    def make():
+        return load().shuffle(0, buffer_size=16).filter(lambda _, index: index % 5, with_indices=True)
+
+    assert set(Run(5).train(feed_of(make), 140).rows("id")) == {example["id"] for example in make()}
+
+
 def test_lanes_share_out_the_shards_and_the_users_dataset_is_not_changed(load):
     stream = load().shuffle(0, buffer_size=16)
     build = feed_of(lambda: stream, lanes=4)

@@ -3,6 +3,7 @@
 import itertools
 import os
 import random
+import signal
 from functools import partial
 
 import numpy as np
@@ -202,6 +203,27 @@ def test_a_worker_that_dies_is_no_fault_of_the_data():
     with pytest.raises(MeshcutError, match="worker has died") as caught:
         ids_of(lambda: data.DataLoader(Dying(), 4, num_workers=1), 1)
     assert not isinstance(caught.value, DataFault)
+
+
+def test_the_death_of_an_iterables_worker_shows_only_when_its_batch_is_wanted():
+    class Pids(data.IterableDataset):
+        def __iter__(self):
+            return itertools.repeat(np.full(9999, os.getpid()))
+
+    handler, batch = signal.getsignal(signal.SIGCHLD), as_batch_function(data.DataLoader(Pids(), 2, num_workers=2))
+    os.kill(batch(0)[0, 0], signal.SIGKILL)
+    assert signal.getsignal(signal.SIGCHLD) is handler
+    with pytest.raises(MeshcutError, match="worker has died"):
+        batch(50)
+
+
+def test_an_error_in_an_iterables_worker_is_passed_on():
+    class Failing(data.IterableDataset):
+        def __iter__(self):
+            yield {}["label"]
+
+    with pytest.raises(RuntimeError, match="KeyError: 'label'"):
+        as_batch_function(data.DataLoader(Failing(), 2, num_workers=1))(0)
 
 
 def test_a_late_batch_reads_only_its_own_rows():

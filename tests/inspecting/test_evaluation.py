@@ -14,6 +14,11 @@ from meshcut.job import named_leaves
 ROWS = np.arange(22, dtype=np.int32).reshape(11, 2)
 
 
+class Loaded(Examples):
+    def __call__(self, number):
+        return np.asarray(super().__call__(number))
+
+
 def rows_of(data, **options) -> list[list]:
     batch, length, *_ = meshcut.Evaluation(print, data, **options).batches
     return [np.asarray(jax.tree.leaves(batch(number))[0]).tolist() for number in range(length)]
@@ -72,6 +77,7 @@ def test_totals_are_those_of_the_whole_set():
         ([ROWS, ROWS / 2], {}, "same leaves and dtypes"),
         ([ROWS, ROWS[:, :1], ROWS], {}, "Batch 1 .* Pad"),
         (ROWS, {"batch_size": 0}, "above 0"),
+        (Loaded(ROWS, 4), {}, "only 3 new examples"),
     ],
 )
 def test_data_that_cannot_be_evaluated_on_is_refused(data, options, text):

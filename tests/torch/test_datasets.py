@@ -102,7 +102,7 @@ def test_a_run_goes_through_epochs_a_kill_and_a_resume_as_an_undisturbed_one(kin
 @pytest.mark.processes
 @pytest.mark.parametrize(("kind", "cause"), [("longest", r"Batch 3 has float32\[4, 4\]"), ("ragged", "Pad examples")])
 def test_batches_of_other_shapes_are_refused_before_any_step(kind, cause, tmp_path):
-    job = runpy.run_path(JOB)["build"]({"data": 1}, kind)
+    job = runpy.run_path(str(JOB))["build"]({"data": 1}, kind)
     with pytest.raises(meshcut.BadInput, match=cause):
         meshcut.train(job, steps=9, run_dir=tmp_path, observers=[])
     assert '"step"' not in "".join(path.read_text() for path in tmp_path.glob("events.jsonl"))
@@ -137,7 +137,7 @@ def test_the_example_keeps_the_documents_of_a_row_apart(tiny_model):
 
     from meshcut.data import Feed
 
-    logits_of = runpy.run_path(EXAMPLES / "pytorch" / "pretrain.py")["logits_of"]
+    logits_of = runpy.run_path(str(EXAMPLES / "pytorch" / "pretrain.py"))["logits_of"]
     model, documents = transformers.AutoModelForCausalLM.from_pretrained(tiny_model), [[3, 4, 5], [6, 7, 8, 9, 10]]
     batch = {name: torch.tensor(np.asarray(rows)) for name, rows in Feed(documents, batch_size=1, length=8)(0).items()}
     apart = torch.cat([model(torch.tensor([document])).logits for document in documents], 1)

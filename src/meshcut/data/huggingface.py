@@ -25,7 +25,7 @@ def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int) -> datas
     own = object.__new__(type(dataset))
     vars(own).update(vars(dataset), _ex_iterable=root, _epoch=dataset.epoch)
     later = passes + (mixed(seed) % _EPOCHS_APART if seed else 0)
-    own.set_epoch(dataset.epoch + later * _may_be_reshuffled(dataset._ex_iterable))
+    own.set_epoch(dataset.epoch + later * _may_be_reshuffled(dataset))
     return own
 
 
@@ -44,10 +44,7 @@ def require_lanes(dataset: datasets.IterableDataset, lanes: int) -> None:
             f"The dataset has {dataset.num_shards} shards, which cannot make {lanes} lanes. Give fewer lanes, or save "
             "the data in more files."
         )
-    counts_records = (*_CUTS, library.StepExamplesIterable)
-    is_split_by_node = getattr(dataset._distributed, "world_size", 1) > 1
-    nodes = _nodes(dataset._ex_iterable)
-    if is_split_by_node or any(isinstance(x, counts_records) or getattr(x, "with_indices", False) for x in nodes):
+    if _goes_by_numbers(dataset) or any(isinstance(node, _CUTS) for node in _nodes(dataset._ex_iterable)):
         raise BadInput(
             "The dataset picks records by their numbers, with `skip`, `take`, `with_indices` or a split by node. Each "
             "lane would count for itself, and so pick other records, such as those that you hold out. Give it no "
@@ -55,10 +52,22 @@ def require_lanes(dataset: datasets.IterableDataset, lanes: int) -> None:
         )
 
 
-def _may_be_reshuffled(root: Any) -> bool:
-    """`set_epoch` would also reorder the files of an unshuffled stream, and move records across a `skip` or `take`."""
-    cuts = [node for node in _nodes(root) if isinstance(node, _CUTS)]
-    return any(map(_is_random, _nodes(root))) and not any(_is_random(node) for cut in cuts for node in _nodes(cut))
+def _may_be_reshuffled(dataset: datasets.IterableDataset) -> bool:
+    """`set_epoch` would also reorder the files of an unshuffled stream, and move records into a held-out part.
+
+    Below a `skip` or a `take`, the library keeps the order of the files, but not that of a shuffle.
+    """
+    nodes = list(_nodes(dataset._ex_iterable))
+    is_cut = any(_is_random(below) for node in nodes if isinstance(node, _CUTS) for below in _nodes(node))
+    return any(map(_is_random, nodes)) and not (is_cut or _goes_by_numbers(dataset))
+
+
+def _goes_by_numbers(dataset: datasets.IterableDataset) -> bool:
+    """Tells whether anything but a `skip` or a `take` is given the number of a record, or pairs records by that."""
+    kinds = (library.StepExamplesIterable, library.HorizontallyConcatenatedMultiSourcesExamplesIterable)
+    is_split_by_node = getattr(dataset._distributed, "world_size", 1) > 1
+    nodes = _nodes(dataset._ex_iterable)
+    return is_split_by_node or any(isinstance(node, kinds) or getattr(node, "with_indices", False) for node in nodes)
 
 
 def _is_random(node: Any) -> bool:

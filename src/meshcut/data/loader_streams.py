@@ -6,14 +6,10 @@ The stream's state has that of each worker at the start of a turn, and the numbe
 
 import functools
 import itertools
-import pickle
-import warnings
-import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
-import torch
 from torch.utils import data as torch_data
 
 from meshcut.data.cursor import Form
@@ -24,7 +20,7 @@ from meshcut.data.samplers import require_plain_loader
 from meshcut.data.seeding import Generators, mixed
 from meshcut.data.sources import Opened, Streamed
 from meshcut.data.stacking import Records, stacked
-from meshcut.data.workers import become_worker
+from meshcut.data.workers import InWorker
 
 
 class LoadedStream(Streamed):
@@ -63,19 +59,14 @@ class LoadedStream(Streamed):
         if not loader.num_workers:
             return _open(loader, dataset, Generators.of_seed(mixed(own, seed, passes)), state)
         states, skipped = msgspec.msgpack.decode(state) if state else ([b""] * loader.num_workers, 0)
-        pool = torch_data.DataLoader(
-            _InWorker(loader, dataset, states),
-            batch_size=None,
-            collate_fn=_as_it_is,
-            num_workers=loader.num_workers,
-            prefetch_factor=loader.prefetch_factor,
-            timeout=loader.timeout,
-            multiprocessing_context="fork",
-            generator=torch.Generator().manual_seed(mixed(own, seed, passes)),
-        )
+
+        def start(number: int) -> InWorker:
+            batches = functools.partial(_batches_of_worker, loader, dataset, states[number])
+            return InWorker(loader, number, mixed(own, seed, passes, number), dataset, batches)
+
         turns = _Turns(states, skipped)
         has_state = is_huggingface_stream(dataset) or hasattr(dataset, "state_dict")
-        return Opened(turns.examples(pool), turns.save if has_state else None)
+        return Opened(turns.examples(start), turns.save if has_state else None)
 
     def assemble(self, records: Records) -> Any:
         if not self.batch_size:
@@ -96,51 +87,34 @@ def _open(loader: torch_data.DataLoader[Any], dataset: Any, generators: Generato
     return SeededPass(dataset, generators, state, group, convert).opened()
 
 
-class _InWorker(torch_data.IterableDataset[tuple[int, bytes, bytes]]):
-    """Yields a worker's number, a batch's examples in one piece, and its state after them."""
-
-    def __init__(self, loader: torch_data.DataLoader[Any], dataset: Any, states: list[bytes]) -> None:
-        self._loader, self._dataset, self._states = loader, dataset, states
-
-    def __iter__(self) -> Iterator[tuple[int, bytes, bytes]]:
-        worker = torch_data.get_worker_info()
-        assert worker
-        become_worker(worker.id, worker.num_workers, worker.seed, self._dataset)
-        if self._loader.worker_init_fn:
-            self._loader.worker_init_fn(worker.id)
-        examples, save = _open(self._loader, self._dataset, Generators(), self._states[worker.id])
-        while batch := list(itertools.islice(examples, self._loader.batch_size or 1)):
-            yield worker.id, pickle.dumps(batch), save() if save else b""
+def _batches_of_worker(
+    loader: torch_data.DataLoader[Any], dataset: Any, state: bytes
+) -> Iterator[tuple[list[Any], bytes]]:
+    """Yields each batch's examples, and the worker's state after them."""
+    examples, save = _open(loader, dataset, Generators(), state)
+    while batch := list(itertools.islice(examples, loader.batch_size or 1)):
+        yield batch, save() if save else b""
 
 
 class _Turns:
     """Follows the workers, which give a batch each in the order of their numbers until they have no more."""
 
     def __init__(self, states: list[bytes], skipped: int) -> None:
-        self._latest = list(states)
-        self._at_turn, self._since = list(states), skipped
+        self._at_turn, self._since = states, skipped
 
     def save(self) -> bytes:
         return msgspec.msgpack.encode([self._at_turn, self._since])
 
-    def examples(self, pool: torch_data.DataLoader[Any]) -> Iterator[Any]:
-        skipped, last = self._since, -1
-        with warnings.catch_warnings():  # JAX warns of every fork, and the workers are the user's own choice.
-            warnings.filterwarnings("ignore", r".*fork\(\)")
-            batches = iter(pool)
-        # If it were collected as part of a cycle, its queues would close first, and each worker would take 5 s to end.
-        weakref.finalize(self, _as_it_is, batches)
-        for worker, batch, state in batches:
-            if worker <= last:
-                self._at_turn, self._since = list(self._latest), skipped
-            last, self._latest[worker] = worker, state
-            for example in pickle.loads(batch):
-                if skipped:
-                    skipped -= 1
-                else:
+    def examples(self, start: Callable[[int], InWorker]) -> Iterator[Any]:
+        states, skipped = list(self._at_turn), self._since
+        workers = {number: start(number) for number in range(len(states))}
+        while workers:
+            for number in list(workers):
+                batch, states[number] = next(workers[number], ([], states[number]))
+                if not batch:
+                    del workers[number]
+                for example in batch[skipped:]:
                     self._since += 1
                     yield example
-
-
-def _as_it_is(item: Any) -> Any:
-    return item
+                skipped = max(skipped - len(batch), 0)
+            self._at_turn, self._since = list(states), skipped

@@ -110,4 +110,10 @@ def _up_to_the_end(source: Any, number: int) -> Any:
     batch, rows = source(number), source.examples_a_pass - number * source.batch_size
     if rows >= source.batch_size:
         return batch
+    if any(np.shape(leaf) for leaf in jax.tree.leaves(batch) if not isinstance(leaf, Rows)):
+        raise BadInput(
+            f"An Evaluation's {type(source).__name__} makes its own arrays, and its last batch has only {rows} new "
+            "examples. Meshcut cannot take the others out of those arrays. Transform each example in the dataset, or "
+            "choose a batch size that divides their number."
+        )
     return jax.tree.map(lambda leaf: leaf[:rows] if isinstance(leaf, Rows) else leaf, batch)
