@@ -170,6 +170,8 @@ import glob, fsspec
 print([(top, names) for top, _, names in os.walk("data")], os.listdir("data"), glob.glob("data/**", recursive=True))
 print([str(x) for x in pathlib.Path().rglob("*.txt")], [(x.name, x.is_symlink()) for x in os.scandir("data")])
 print([x.rpartition("/data/")[2] for x in fsspec.filesystem("file").find("data")])
+here = pathlib.Path().resolve()
+print([(x.is_symlink(), x.resolve().relative_to(here), x.lstat().st_size) for x in pathlib.Path("data").rglob("*.txt")])
 shutil.copytree("data", saved := tempfile.mkdtemp() + "/saved", symlinks=True)
 print(sorted((x.name, x.is_symlink()) for x in pathlib.Path(saved).iterdir()))
 """
@@ -224,3 +226,5 @@ def test_git_sees_the_users_own_checkout(tmp_path):
     subprocess.run("git init -q; git add -A; git -c user.name=a -c user.email=a@b commit -qm a", shell=True, check=True)
     done = run_in_copy("""os.system(f'git status --porcelain; git -C "{os.getcwd()}" status -s; git ls-files *.py')""")
     assert done.stdout == "job.py\n", done.stderr
+    cloning = "os.system(f'git clone -q {ORIGINAL} vendor; git -C vendor mv job.py moved'); open('vendor/moved')"
+    assert not run_in_copy(cloning).returncode and (tmp_path / "vendor" / "moved").exists()

@@ -9,14 +9,17 @@ import contextlib
 import functools
 import glob
 import os
+import pathlib
 import stat
+import sys
+import traceback
 from collections.abc import Iterator
 from typing import Any
 
 from meshcut.project.mirror import Mirror
 
 _active: list[Mirror] = []
-_scandir, _listdir, _islink = os.scandir, os.listdir, os.path.islink
+_scandir, _listdir, _lstat = os.scandir, os.listdir, os.lstat
 
 
 @contextlib.contextmanager
@@ -43,7 +46,7 @@ class _AsOriginal:
         return os.stat(self._target, follow_symlinks=follow_symlinks)
 
     def is_symlink(self) -> bool:
-        return _islink(self._target)
+        return os.path.islink(self._target)
 
     def is_junction(self) -> bool:
         return False
@@ -114,18 +117,29 @@ def scandir(path: Any = None) -> Any:
     return _Entries([_AsOriginal(found[x]) if _stands_for_original(folder, x) else found[x] for x in names])
 
 
-def islink(path: Any) -> bool:
-    """Stands in for `os.path.islink`."""
-    if not _islink(path):
-        return False
-    parent, name = os.path.split(path)
-    folder = _in_copy(parent)
-    return _islink(os.readlink(path)) if folder and _stands_for_original(folder, name) else True
+def lstat(path: Any, *, dir_fd: int | None = None) -> os.stat_result:
+    """Stands in for `os.lstat`, and so decides what `islink`, `realpath` and `tarfile` see."""
+    found = _lstat(path, dir_fd=dir_fd)
+    if stat.S_ISLNK(found.st_mode) and dir_fd is None and not _is_for_meshcut():
+        parent, name = os.path.split(path)
+        folder = _in_copy(parent)
+        if folder and _stands_for_original(folder, name):
+            return _lstat(os.readlink(path))
+    return found
+
+
+def _is_for_meshcut() -> bool:
+    """Tells whether the caller of `lstat` works for Meshcut itself, which must know a copy from a link."""
+    frames = traceback.walk_stack(sys._getframe(2))
+    packages = (str(frame.f_globals.get("__name__")).partition(".")[0] for frame, _ in frames)
+    return next((each for each in packages if each not in sys.stdlib_module_names), "") == "meshcut"
 
 
 @functools.cache
 def _replace_functions() -> None:
     os.supports_fd.update((scandir, listdir))
-    os.scandir, os.listdir, os.path.islink = scandir, listdir, islink
+    os.supports_dir_fd.add(lstat)
+    os.scandir, os.listdir, os.lstat = scandir, listdir, lstat
+    pathlib.Path.lstat = functools.partialmethod(lstat)  # type: ignore[assignment]
     if globber := getattr(glob, "_StringGlobber", None):  # Python 3.13's `Path.glob` has kept the function.
         globber.scandir = staticmethod(scandir) if globber.scandir is _scandir else vars(globber)["scandir"]

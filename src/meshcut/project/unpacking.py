@@ -36,7 +36,10 @@ NOT_AS_SUBMITTED = "/this machine lacks the submitted text of"
 _DRAFT, _KEPT = "draft-", "kept-"
 _DRAFT_AGE_S = 600.0
 _GIT = """#!/bin/sh
-copy=${{0%/bin/git}}/files here=$(pwd -P)
+copy=${{0%/bin/git}}/files here=$(pwd -P) folder=.
+[ "$1" = -C ] && folder=$2
+case " $* " in *" clone "* | *" init "*) exec {git} "$@" ;; esac
+case $({git} -C "$folder" rev-parse --absolute-git-dir 2>/dev/null) in "$copy"/*) exec {git} "$@" ;; esac
 for word; do shift; set -- "$@" "${{word#"$copy"}}"; done
 cd "${{here#"$copy"}}/" 2>/dev/null
 exec {git} "$@"
@@ -221,7 +224,10 @@ def _ledger(code: JobCode) -> str:
 
 
 def _write_git(folder: Path) -> None:
-    """Has `git` look at the user's own checkout. In the copy, it would take every link for a change."""
+    """Has `git` look at the user's own checkout. In the copy, it would take every link for a change.
+
+    A repository that the job makes for itself is in the copy, and is left there.
+    """
     folder.mkdir()
     if git := shutil.which("git"):
         (folder / "git").write_text(_GIT.format(git=shlex.quote(git)))
