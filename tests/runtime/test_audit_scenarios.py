@@ -90,6 +90,7 @@ def test_freezing_runs_no_lazy_module_and_passes_over_a_file_that_is_too_deep_to
 @needs_etcd
 def test_on_local_disks_a_standby_ends_the_audit_of_a_lost_leader_and_the_held_commit_is_whole(tmp_path, monkeypatch):
     (job := tmp_path / "job.py").write_text(HELD_UP)
+    monkeypatch.setenv("MARKERS", str(tmp_path))
     flags = "--commit-every=5", "--keep=1"
     with Lab(tmp_path, hosts=3, coordinators=2, job_flags=flags, job=job, steps=40) as lab:
         lab.start_etcd()
