@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import importlib
 import os
 import sys
 from collections.abc import Iterator, Sequence
@@ -36,6 +37,7 @@ class CopyFinder:
             sys.path_hooks[:] = [hook for hook in sys.path_hooks if hook != self.finder_for]
             sys.path[:] = [each for each in sys.path if not self._mirror.holds(str(each))]
             self._forget_folders()
+            importlib.invalidate_caches()  # A namespace package keeps the folders that it has found in the copy.
 
     def finder_for(self, folder: str) -> Any:
         """Returns the finder that the other hooks have for a folder's copy."""
