@@ -195,7 +195,7 @@ def test_a_dataset_is_read_in_its_workers_after_their_init():
     assert run.rows("id") == list(range(100, 108)) and all(run.rows("is_apart"))
 
 
-def test_a_worker_that_dies_is_no_fault_of_the_data():
+def test_a_worker_that_always_dies_is_no_fault_of_the_data():
     class Dying(Noisy):
         def __getitem__(self, index):
             return os._exit(1) if data.get_worker_info() else super().__getitem__(index)
@@ -205,16 +205,23 @@ def test_a_worker_that_dies_is_no_fault_of_the_data():
     assert not isinstance(caught.value, DataFault)
 
 
-def test_the_death_of_an_iterables_worker_shows_only_when_its_batch_is_wanted():
-    class Pids(data.IterableDataset):
-        def __iter__(self):
-            return itertools.repeat(np.full(9999, os.getpid()))
+@pytest.mark.parametrize("kind", [data.Dataset, data.IterableDataset])
+def test_a_killed_worker_is_replaced_and_no_example_is_lost(kind):
+    class Pids(kind):
+        def __len__(self):
+            return 999
 
-    handler, batch = signal.getsignal(signal.SIGCHLD), as_batch_function(data.DataLoader(Pids(), 2, num_workers=2))
-    os.kill(batch(0)[0, 0], signal.SIGKILL)
-    assert signal.getsignal(signal.SIGCHLD) is handler
-    with pytest.raises(MeshcutError, match="worker has died"):
-        batch(50)
+        def __getitem__(self, index):
+            return {"id": index, "pid": np.full(9999, os.getpid() if data.get_worker_info() else 0)}
+
+        def __iter__(self):
+            return map(self.__getitem__, range(999))
+
+    handler, batch = signal.getsignal(signal.SIGCHLD), as_batch_function(data.DataLoader(Pids(), 2, num_workers=1))
+    pid = int(np.asarray(batch(0)["pid"])[0, 0])
+    assert pid and signal.getsignal(signal.SIGCHLD) is handler
+    os.kill(pid, signal.SIGKILL)
+    assert [each for number in range(1, 60) for each in batch(number)["id"][:]] == list(range(2, 120))
 
 
 def test_an_error_in_an_iterables_worker_is_passed_on():

@@ -20,7 +20,7 @@ from meshcut.data.samplers import require_plain_loader
 from meshcut.data.seeding import Generators, mixed
 from meshcut.data.sources import Opened, Streamed
 from meshcut.data.stacking import Records, stacked
-from meshcut.data.workers import InWorker
+from meshcut.data.workers import InWorker, WorkerDied
 
 
 class LoadedStream(Streamed):
@@ -60,9 +60,10 @@ class LoadedStream(Streamed):
             return _open(loader, dataset, Generators.of_seed(mixed(own, seed, passes)), state)
         states, skipped = msgspec.msgpack.decode(state) if state else ([b""] * loader.num_workers, 0)
 
-        def start(number: int) -> InWorker:
-            batches = functools.partial(_batches_of_worker, loader, dataset, states[number])
-            return InWorker(loader, number, mixed(own, seed, passes, number), dataset, batches)
+        def start(number: int, state: bytes, skipped: int) -> InWorker:
+            batches = functools.partial(_batches_of_worker, loader, dataset, state)
+            own_seed = mixed(own, seed, passes, number)
+            return InWorker(loader, number, own_seed, dataset, lambda: itertools.islice(batches(), skipped, None))
 
         turns = _Turns(states, skipped)
         has_state = is_huggingface_stream(dataset) or hasattr(dataset, "state_dict")
@@ -96,6 +97,23 @@ def _batches_of_worker(
         yield batch, save() if save else b""
 
 
+class _Revived(Iterator[tuple[Any, bytes]]):
+    """A worker's batches. If it dies, another repeats its work, from the state that the lane has proved."""
+
+    def __init__(self, start: Callable[[bytes, int], InWorker], state: bytes) -> None:
+        self._start, self._state, self._since = start, state, 0
+        self._worker = start(state, 0)
+
+    def __next__(self) -> tuple[Any, bytes]:
+        try:
+            batch, state = next(self._worker)
+        except WorkerDied:
+            self._worker = self._start(self._state, self._since)
+            batch, state = next(self._worker)
+        self._since += 1
+        return batch, state
+
+
 class _Turns:
     """Follows the workers, which give a batch each in the order of their numbers until they have no more."""
 
@@ -105,9 +123,9 @@ class _Turns:
     def save(self) -> bytes:
         return msgspec.msgpack.encode([self._at_turn, self._since])
 
-    def examples(self, start: Callable[[int], InWorker]) -> Iterator[Any]:
+    def examples(self, start: Callable[[int, bytes, int], InWorker]) -> Iterator[Any]:
         states, skipped = list(self._at_turn), self._since
-        workers = {number: start(number) for number in range(len(states))}
+        workers = {number: _Revived(functools.partial(start, number), state) for number, state in enumerate(states)}
         while workers:
             for number in list(workers):
                 batch, states[number] = next(workers[number], ([], states[number]))

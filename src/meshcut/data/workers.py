@@ -22,7 +22,7 @@ import weakref
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from typing import Any
+from typing import Any, TypeVar
 
 import torch
 from torch.utils.data import DataLoader
@@ -39,10 +39,21 @@ _SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal
 _DIED = "A DataLoader's worker has died. If memory or /dev/shm ran out, lower `num_workers`."
 _LATE = "A DataLoader's worker took over its timeout of {} s."
 
+T = TypeVar("T")
 Task = Callable[..., Any]
 
 _task: Task
 """What this worker does."""
+
+
+class WorkerDied(MeshcutError):
+    """A worker has gone. Its work can be done again, so this is raised only if its successor dies too."""
+
+
+def _with_second_try(work: Callable[[], T]) -> T:
+    with contextlib.suppress(WorkerDied):
+        return work()
+    return work()
 
 
 class Workers:
@@ -59,25 +70,28 @@ class Workers:
     def run(self, tasks: list[tuple[Any, ...]]) -> list[Any]:
         """Returns the results for these arguments, side by side."""
         with self._own_lock():
-            return [self._result(future) for future in [self._submit(*arguments) for arguments in tasks]]
+            return _with_second_try(lambda: [*map(self._result, [self._submit(*arguments) for arguments in tasks])])
 
     def run_ahead(self, key: Hashable, wanted: Mapping[Hashable, Callable[[], tuple[Any, ...]]]) -> Any:
         """Begins those of some tasks that have not been begun, and returns the result of the one with this key."""
         with self._own_lock():
-            for each, arguments in wanted.items():
-                if each in self._ahead:
-                    continue
-                try:
-                    given = arguments()
-                except DataFault:
-                    if each == key:
-                        raise
-                    break  # It comes again if the run gets so far.
-                self._ahead[each] = self._submit(*given)
-            future = self._ahead.pop(key)
-            while len(self._ahead) > _MOST_PLACES * self.batches_ahead:
-                self._ahead.popitem(last=False)[1].cancel()
-            return self._result(future)
+            return _with_second_try(lambda: self._run_ahead(key, wanted))
+
+    def _run_ahead(self, key: Hashable, wanted: Mapping[Hashable, Callable[[], tuple[Any, ...]]]) -> Any:
+        for each, arguments in wanted.items():
+            if each in self._ahead:
+                continue
+            try:
+                given = arguments()
+            except DataFault:
+                if each == key:
+                    raise
+                break  # It comes again if the run gets so far.
+            self._ahead[each] = self._submit(*given)
+        future = self._ahead.pop(key)
+        while len(self._ahead) > _MOST_PLACES * self.batches_ahead:
+            self._ahead.popitem(last=False)[1].cancel()
+        return self._result(future)
 
     def close(self) -> None:
         """Ends the workers. The next task starts others."""
@@ -107,7 +121,7 @@ class Workers:
 
     def _lost(self) -> MeshcutError:
         self.close()
-        return MeshcutError(_DIED)
+        return WorkerDied(_DIED)
 
     def _submit(self, *arguments: Any) -> Future[Any]:
         self._was_used = True
@@ -162,7 +176,7 @@ class InWorker(Iterator[Any]):
         try:
             item, error = pickle.loads(self._pipe.recv_bytes())
         except (EOFError, OSError):
-            raise MeshcutError(_DIED) from None
+            raise WorkerDied(_DIED) from None
         if error:
             raise error
         return item
