@@ -11,6 +11,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [The redesign: passes, one search, one estimator, and the field's words](redesign.md)
 - [A first user, and a first reader](first-user.md)
 - [CI in twenty minutes](ci-time.md)
+- [What CI's time is made of](ci-floor.md)
 - [The tree: one place for each thing](tree.md)
 - [Switches that are off by default](switches.md)
 - [Supporting more than one release of JAX](jax-versions.md)

@@ -1,8 +1,8 @@
 """Lets Hypothesis draw the cases, so that one which fails is shrunk to a small program."""
 
 import hashlib
+import itertools
 from collections import Counter
-from collections.abc import Container
 from dataclasses import dataclass, field
 from unittest import mock
 
@@ -44,16 +44,18 @@ class Tally:
             setattr(self, name, getattr(self, name) | value if isinstance(value, set) else getattr(self, name) + value)
 
 
-def search(mode: str, count: int, seed: int, shrink: bool = True, only: Container[int] | None = None) -> Tally:
+def search(mode: str, count: int, seed: int, shrink: bool = True, share: tuple[int, int] = (0, 1)) -> Tally:
     """Checks `count` cases in the named mode, and raises for the first that fails.
 
-    With `only`, it draws as many but checks just those with these numbers, so that several tests can share a seed.
+    With a `share` of (1, 3) it takes them from draws 1, 4, 7 and so on, so that three tests can share a seed.
     """
-    tally, passed_over, has_failed = Tally(), 0, False
+    tally, has_failed = Tally(), False
+    own, shares = share
+    turns = itertools.cycle(range(shares))
 
     @hypothesis.seed(seed)
     @hypothesis.settings(
-        max_examples=count,
+        max_examples=count if shares == 1 else 4 * count * shares,  # A rejected case costs its share a whole round.
         deadline=None,
         database=None,
         phases=[Phase.generate, Phase.shrink][: 1 + shrink],
@@ -62,10 +64,9 @@ def search(mode: str, count: int, seed: int, shrink: bool = True, only: Containe
     )
     @hypothesis.given(cases_to_rewrite if mode.startswith("rewritten") else cases)
     def matches_one_device(case):
-        nonlocal passed_over, has_failed
+        nonlocal has_failed
         hypothesis.assume(case.outputs)
-        if only is not None and tally.passed + passed_over not in only and not has_failed:
-            passed_over += 1
+        if (next(turns) != own or tally.passed == count) and not has_failed:
             return
         try:
             check(case, mode)

@@ -16,7 +16,7 @@ from tests.fuzz.search import FEATURED, search
 from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
-CASES_IN_A_MODE, SHARES = 15, 3
+CASES_IN_A_SHARE, SHARES = 5, 3
 ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax", "rewritten_native")
 MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle", "update_row"}
 """No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
@@ -57,8 +57,7 @@ def test_generator(name):
     "mode", [pytest.param(mode, marks=[pytest.mark.processes] * (mode in ON_WORKERS)) for mode in MODES]
 )
 def test_drawn_programs(mode, share):
-    numbers = range(share, CASES_IN_A_MODE, SHARES)
-    assert search(mode, CASES_IN_A_MODE, seed=0, only=numbers).passed == len(numbers)
+    assert search(mode, CASES_IN_A_SHARE, seed=0, share=(share, SHARES)).passed == CASES_IN_A_SHARE
 
 
 @pytest.mark.parametrize(

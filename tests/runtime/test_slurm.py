@@ -237,7 +237,9 @@ def test_a_job_commits_when_it_must_yield_and_resumes_later(slurm, tmp_path, hur
     assert job.events("resume")[0]["step"] == commit["step"]
 
 
-def test_an_audit_that_outlasts_its_allocation_goes_on_in_the_next(slurm, tmp_path):
+def test_an_audit_that_outlasts_its_allocation_goes_on_in_the_next(slurm, tmp_path, monkeypatch):
+    monkeypatch.setenv("MARKERS", str(tmp_path))
+    slurm.environment["MARKERS"] = str(tmp_path)
     (file := tmp_path / "job.py").write_text(AUDITED_JOB)
     flags = "--mesh", "d=2", "--workers-per-machine", 1
     meshcut_json("train", file, *flags, "--steps", 40, "--run-dir", tmp_path / "run")
