@@ -159,11 +159,12 @@ class Workspace:
         finally:
             _kill_family(process)
 
-    def fork_run(self) -> None:
-        """Makes the directory `fork` a copy of the run's."""
-        shutil.rmtree(self.directory / "fork", ignore_errors=True)
-        shutil.copytree(self.run_dir, self.directory / "fork")
-        self.script.append("rm -rf fork; cp -r run fork")
+    def fork_run(self) -> str:
+        """Copies the run's directory, and returns the copy's name. One in an earlier copy's place is a backup."""
+        name = f"fork{len(list(self.directory.glob('fork*')))}"
+        shutil.copytree(self.run_dir, self.directory / name)
+        self.script.append(f"cp -r run {name}")
+        return name
 
     def _saved_files(self) -> set[tuple[Path, int, int, bytes]]:
         """Returns the path, mode, modification time and hash of everything in the run's directory, and in `new`."""

@@ -89,8 +89,8 @@ class History:
 
     def _follow(self, changes: str, mistake: Mistake, flags: Flags) -> None:
         """Follows a refusal's advice, on a copy of the run. That must work, and must leave the original alone."""
-        self._workspace.fork_run()
-        flags = flags | {"--run-dir": "fork", "--allow-change": changes, "--steps": self._case.steps}
+        fork = self._workspace.fork_run()
+        flags = flags | {"--run-dir": fork, "--allow-change": changes, "--steps": self._case.steps}
         outcome = self._workspace.meshcut(*TRAIN[:2], flags=flags, packages=mistake.packages)
         expect(outcome, 0, "advice does not work")
         require(not outcome.changed, "a fork changed the run", str(outcome.changed))
@@ -100,8 +100,7 @@ class History:
         """Requires that a copy of the run ends its next step in the same way with the cache as with an empty one."""
         results = []
         for cache in ("cache", "empty-cache"):
-            self._workspace.fork_run()
-            flags = self._flags | {"--run-dir": "fork", "--steps": self._case.steps + 1}
+            flags = self._flags | {"--run-dir": self._workspace.fork_run(), "--steps": self._case.steps + 1}
             outcome = self._workspace.meshcut(*TRAIN[:2], "--json", flags=flags, cache=cache)
             results.append(outcome.exit_code or outcome.summary["state_digest"])
         require(results[0] == results[1], "a refusal spoiled the cache", f"{results[0]} against {results[1]}")
