@@ -58,6 +58,8 @@ The memo's two kinds of look-up were not timed apart. What remains is mostly PyT
 | Undoing a rerun's assignments | That was the first version. `GradScaler` fills a dict and then replaces it, so the old one came back full. A step's variables now go on, and only their tensors are put back. |
 | A tripwire for a number that counts the calls of `batch` | It refused a step that prints the time of loading. The number is now raised by a billion, and the graph compared. |
 | Trusting the next step's refusal when a step sets a flag | That step was committed, and a resume forgot the flag. A step that sets a variable is now run twice. The figures above are from before this. |
+| Skipping that second run for a variable that has changed before | A stage's name changed harmlessly once, and its next change was refused a step late. So a step that changes a variable each time now pays for two runs. |
+| Comparing only the bytes, flags and hooks of tensors from outside `make` | A loop could replace a weight, or drop one from the optimizer. Every place of the model and the optimizer that the recorded variables hide is now compared. Clearing the loop's empty `optimizer.state` still leaves no trace. |
 | Dropping the line of each forward call in a rerun | A backward formula may look at a batch's layout only if its forward line is a library's. Qwen3-VL was refused. |
 
 The audit does not confirm its batches, or a resume would take 0.4 s for each earlier step. So the check is `Job.confirm_step`, and not a part of `batch`. That also puts it after the lazy rows, whose loading may set a variable.

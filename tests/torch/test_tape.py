@@ -118,6 +118,16 @@ def test_a_step_that_sets_a_flag_for_the_next_is_itself_refused():
     assert first_refused(with_a_late_flag(step)) == LATE
 
 
+def test_a_step_that_sets_a_variable_which_has_changed_harmlessly_before_is_itself_refused():
+    def step(model, optimizer, x):
+        metrics = stateful_jobs.step(model, optimizer, x, 1 + (stage.name == "anneal"))
+        stage.name = {10: "main", LATE: "anneal"}.get(stage.number, stage.name)
+        return metrics
+
+    stage = SimpleNamespace(name="warm-up", number=0)
+    assert first_refused(built(step=step, batch=after(lambda n: setattr(stage, "number", n)))) == LATE
+
+
 def test_a_step_may_take_a_tensor_from_a_cached_function():
     mask = functools.lru_cache(lambda size: torch.ones(size, size).tril())
     job = built(step=lambda model, optimizer, x: stateful_jobs.step(model, optimizer, x @ mask(4)))
@@ -184,6 +194,12 @@ OF_THE_LOOP = {
     "frozen": lambda model, _: model.weight.requires_grad_(False),
     "loaded": lambda model, _: model.load_state_dict({name: x * 0 for name, x in model.state_dict().items()}),
     "hook": lambda model, _: model.weight.register_hook(torch.neg),
+    "new_weight": lambda model, _: setattr(model, "weight", torch.nn.Parameter(model.weight.detach() * 2)),
+    "no_bias": lambda model, _: setattr(model, "bias", None),
+    "gradient": lambda model, _: setattr(model.weight, "grad", torch.ones_like(model.weight)),
+    "fewer_trained": lambda _, optimizer: optimizer.param_groups[0]["params"].pop(),
+    "more_trained": lambda model, optimizer: optimizer.param_groups[0]["params"].append(model.bias),
+    "moment": lambda model, optimizer: optimizer.state[model.bias].update(exp_avg=torch.zeros_like(model.bias)),
 }
 
 
@@ -199,6 +215,16 @@ def assert_refused_in_an_open_loop(change):
 @pytest.mark.parametrize("name", OF_THE_LOOP)
 def test_a_loop_may_not_change_a_model_from_outside_make(name):
     assert_refused_in_an_open_loop(OF_THE_LOOP[name])
+
+
+def test_a_loop_may_use_a_model_from_outside_make():
+    model = stateful_jobs.net()
+    optimizer = torch.optim.Adam(model.parameters())
+    job = built(make=lambda: (model, optimizer), schedule=lambda x: torch.optim.lr_scheduler.StepLR(x, 2))
+    for number in range(5):
+        assert job.dialect.batch(batch(number), number)
+        model.output, model.saved = model.eval()(batch(number)), optimizer.state_dict()
+        model.train()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The loop's own optimizer has no state to clear.")

@@ -133,6 +133,14 @@ class Overlay:
                 if type(held[key]) in _PLAIN and not is_same(held[key], left.get(key)):
                     entry.contents[key] = held[key]
 
+    def overwritten(self) -> Iterator[Any]:
+        """Yields the keys of the places that hold something else, unless `take_in_assignments` would accept that."""
+        for entry, now in zip(self._entries, self.as_now()._entries, strict=True):
+            for key in entry.contents | now.contents:
+                held = now.contents.get(key, ABSENT)
+                if not is_same(entry.contents.get(key, ABSENT), held) and (entry.is_whole or type(held) not in _PLAIN):
+                    yield key
+
     @contextlib.contextmanager
     def shown(self) -> Iterator[None]:
         """Returns a context in which the places hold the contents. What it assigns to them stays in the overlay."""

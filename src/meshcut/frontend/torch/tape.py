@@ -60,7 +60,7 @@ class Tape:
         assert recorded.footprint
         self._run, self._phase, self._batches, self._recorded, self._function = run, phase, batches, recorded, function
         self._reached, self._assigned = recorded.footprint
-        self._memo, self._set_by_every_step = Memo(), set[str]()
+        self._memo = Memo()
         self._repeating: Recorded | None = None
         """The latest rerun that was found to repeat the recording."""
         self._title = f"`{getattr(function, '__name__', 'evaluate')}`" if function else "The step"
@@ -79,10 +79,8 @@ class Tape:
             return self._confirm_once(batch, label)
         self._watch.restart()
         self._confirm_once(batch, label)
-        changed = set() if self._watch.is_unchanged() else {each.path for each in self._watch.changed_variables()}
-        if not changed <= self._set_by_every_step:
+        if not self._watch.is_unchanged():
             self._confirm_once(batch, f"the step after {label}")
-            self._set_by_every_step = changed
 
     @cached_property
     def _watch(self) -> Watch:

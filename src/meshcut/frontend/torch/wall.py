@@ -20,10 +20,11 @@ import torch
 
 from meshcut.data import Rows
 from meshcut.errors import BrokenRule
-from meshcut.frontend.torch import changes, private
+from meshcut.frontend.torch import changes
 from meshcut.frontend.torch.batches import Batches, DerivedRows, Evaluations, shapes_of
 from meshcut.frontend.torch.heap import Place, Snapshot
 from meshcut.frontend.torch.holders import hash_of_bytes, is_meshcuts
+from meshcut.frontend.torch.originals import Originals
 from meshcut.frontend.torch.overlay import Overlay, wired
 from meshcut.frontend.torch.recorded import Phase
 from meshcut.frontend.torch.recorded_run import RecordedRun
@@ -81,7 +82,7 @@ class Wall:
         self._moved = recorded_run.variables.moved_tensors()
         """The real tensors that the step has only moved to its device. The host's code gets those, not the copies."""
         self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
-        self._states_of_adopted = self._look_at_adopted()
+        self._originals = Originals(recorded_run)
         with self.as_recorded():
             self._tapes = {phase.batches: self._tapes_of(phase, evaluations) for phase in recorded_run.steady}
             reached = Snapshot(recorded_run.roots())
@@ -95,22 +96,6 @@ class Wall:
             reached = self._schedule.snapshot() if self._schedule else Snapshot({})
             self._of_batch.alarm.lengths = reached.lengths()
             self._of_scheduler = Watch(reached)
-
-    def _look_at_adopted(self) -> dict[str, Any]:
-        def state(tensor: torch.Tensor) -> Any:
-            hooks = [bool(getattr(tensor, name)) for name in private.TENSOR_HOOKS]
-            return state_of_tensor(tensor), tensor.requires_grad, hooks
-
-        return {path: state(tensor) for path, tensor in self.recorded_run.recorder.adopted.items()}
-
-    def _require_adopted_unchanged(self) -> None:
-        """The step has only copies of the tensors from outside `make`, so the tape cannot show a change to one."""
-        for path, state in self._look_at_adopted().items():
-            if state != self._states_of_adopted[path]:
-                raise Crossing(
-                    f"Code outside the step has changed {path}, which was made outside make(). The run has its own "
-                    "copy, and would never see that.\nMake the change in the step, or change a deep copy of the model."
-                )
 
     def _tapes_of(self, phase: Phase, evaluations: Evaluations) -> dict[Batches, Tape]:
         """Returns the tapes of a phase's step and evaluations, by their batches."""
@@ -230,7 +215,7 @@ class Wall:
             return
         batches = self.recorded_run.phase_of(step).batches
         with self._lock:
-            self._require_adopted_unchanged()
+            self._originals.require_unchanged()
             position = step if scheduled_to is None else scheduled_to
             if self._schedule and self._schedule.position != position:
                 self.scheduled(position, moves=True)
