@@ -89,6 +89,12 @@ def test_an_adapter_on_a_base_in_16_bits_goes_alone(way):
     assert folder.names_a_base and not folder.refusal
 
 
+def test_an_adapters_card_does_not_name_the_projects_copy(tmp_path):
+    tiny("llama").save_pretrained(copied := f"{tmp_path}/meshcut-copies-1/job/files/home/ada/base")
+    card = job_of(lambda: lora(Model.from_pretrained(copied))).model_folder().files["README.md"]
+    assert b"base_model: /home/ada/base" in card and b"meshcut-copies" not in card
+
+
 def test_a_setting_that_one_step_does_not_show_keeps_the_base():
     tiny("llama").save_pretrained("base")
     folder = job_of(lambda: lora(Model.from_pretrained("base", max_position_embeddings=99))).model_folder()
@@ -169,6 +175,28 @@ def test_a_patch_to_the_library_itself_is_found(monkeypatch, patch):
     if patch == "function":
         monkeypatch.setattr(llama, "rotate_half", lambda x: x.flip(-1))
     assert "this job" in job_of(lambda: tiny("llama")).model_folder().difference
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The proof opens the draft in the job's own process.")
+def test_a_constant_that_the_job_sets_in_the_library_is_found(monkeypatch):
+    monkeypatch.setitem(hf.activations.ACT2FN, "silu", torch.nn.Tanh)
+    assert job_of(lambda: tiny("llama")).model_folder().refusal
+
+
+class Scoring(hf.LlamaForCausalLM):
+    temperature = 1.0
+
+    def score(self, ids):
+        return self.lm_head(self.model(ids).last_hidden_state / self.temperature)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the method's calls of modules are compared.")
+def test_a_change_to_the_arithmetic_of_another_method_is_found():
+    def model():
+        (made := Scoring(tiny("llama").config)).temperature = 4.0
+        return made
+
+    assert job_of(model, lambda model: model.score(IDS)).model_folder().refusal
 
 
 class Squashed(hf.LlamaForCausalLM):
