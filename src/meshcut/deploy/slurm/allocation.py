@@ -54,8 +54,8 @@ class SubmittedRun(msgspec.Struct, frozen=True):
     run_dir: str
     steps: int
     etcd: checkpoint.Etcd | None
-    choices: dict[str, int]
-    """Those that decide the number of copies."""
+    choices: tuple[tuple[str, int], ...]
+    """The flags that decide the number of copies, by name. They are pairs, since the watcher hashes this record."""
 
     @staticmethod
     def of(train_arguments: Sequence[str], run_dir: str | Path, secret_file: Path) -> "SubmittedRun":
@@ -70,7 +70,7 @@ class SubmittedRun(msgspec.Struct, frozen=True):
             etcd: checkpoint.Etcd | None = checkpoint.Etcd.of_flags(given.etcd, name, given.etcd_tls, secret_file)
         else:
             etcd = checkpoint.remembered_etcd(run_dir)
-        return SubmittedRun(str(run_dir), given.steps, etcd, storage_choices(train_arguments))
+        return SubmittedRun(str(run_dir), given.steps, etcd, tuple(storage_choices(train_arguments).items()))
 
     def open_log(self) -> checkpoint.CommitLog:
         """Opens the commit log. One in etcd is read without this node's disk, which the run can do without."""
@@ -140,7 +140,8 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         """Returns how many machines must keep each shard."""
         if not self.etcd:
             return 1
-        return self.choices.get("copies") or Policy.of(self.open_log().run).choosing(self.choices).copies
+        choices = dict(self.choices)
+        return choices.get("copies") or Policy.of(self.open_log().run).choosing(choices).copies
 
 
 class _Record(msgspec.Struct, frozen=True):
