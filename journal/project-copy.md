@@ -43,6 +43,7 @@ A tester then found what follows from reading a copy and writing the originals:
 - `rm -rf tokens` removed only the copy's, and the old shards came back with the folder. That is refused. Passing deletions on would let a cleaner of `/tmp` delete the user's source.
 - `git status` took each link for a change, so `git` now runs in the original folder.
 - A log that a program wrote every second was never quiet enough to be passed on. It is now passed on regardless.
+- `Path.is_symlink` and `resolve` gave the links away, so a careful job skipped its large shards. They are now hidden from `lstat` too. The price is that a resolved path of data lies in the copy, so a job that stores one fails later, with a message.
 - `$TMPDIR` gave each Slurm job another path, which jobs store in their caches. The default is now `/tmp`.
 
 ## What is still compared
@@ -78,4 +79,5 @@ Every case of the deleted tests is in `tests/project/` or `tests/api/`. These en
 | An index among data grows | Accepted | It is frozen, or refused, unless declared. |
 | A module is edited between two calls of `open` | Imported again | Refused until it is reloaded. |
 | `pod_trains_the_images_job_instead_of_the_volumes` starts a pod from a dry run | Right | Right, once `meshcut init` has made the run. |
+| `k26_standby_that_is_starting_misses_the_stop` polls a marker by a relative path | It sees the marker | It never does, and fails. With an absolute path it passes. |
 | `module_imported_late_is_not_frozen` waits for a marker beside the job | It sees the marker | It waits out its own limit, and gives the right sum. |

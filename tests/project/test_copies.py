@@ -228,3 +228,15 @@ def test_git_sees_the_users_own_checkout(tmp_path):
     assert done.stdout == "job.py\n", done.stderr
     cloning = "os.system(f'git clone -q {ORIGINAL} vendor; git -C vendor mv job.py moved'); open('vendor/moved')"
     assert not run_in_copy(cloning).returncode and (tmp_path / "vendor" / "moved").exists()
+
+
+def test_a_package_with_no_init_can_still_be_imported_from_once_a_copy_is_gone(tmp_path):
+    write(tmp_path, {"job.py": "", "space/early.py": "", "space/late.py": ""})
+    before = """sys.path.append(ORIGINAL)
+with command.copied("job.py"):
+    import space.early
+    assert "meshcut-copies" in space.__path__[0], space.__path__
+import space.late
+assert list(space.__path__) == [ORIGINAL + "/space"]"""
+    done = run_in_copy("", before)
+    assert not done.returncode, done.stderr
