@@ -8,9 +8,10 @@ from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.set_batches import MeshSets
 from tests.simulation.children import LoaderProcess
 from tests.simulation.kernel import sleep
-from tests.simulation.stops import play_stop_seed
+from tests.simulation.stops import SignalledWorld, play_stop_seed
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
 from tests.simulation.test_scripted_faults import Scripted
+from tests.simulation.world import Setup
 
 
 def reach(world: Scripted, step: int) -> None:
@@ -319,6 +320,26 @@ def test_a_standby_finishes_the_stop_of_a_leader_whose_machine_is_lost(after_s):
         world.machines["coordinator0"].power_off()
         run_until(world, lambda: world.outcome(1))
         assert world.outcome(1).committed_step == last_step(world) <= 7 and not world.outcome(1).unsaved
+
+
+LEAVES_AS_A_STANDBY = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="The replacement finds another leader, and leaves as a standby."
+)
+
+
+@pytest.mark.parametrize("restart_s", [0.3, pytest.param(1.0, marks=LEAVES_AS_A_STANDBY)])
+def test_a_stop_as_the_leaders_coordinator_dies_ends_the_standby_too(restart_s):
+    setup = Setup(attended=False, latency_s=0.0, step_s=0.1, commit_every=500, last_step=10_000, num_coordinators=2)
+    with SignalledWorld(setup) as world:
+        reach(world, 20)
+        world.last_leader.coordinator.kill()
+        world.last_leader.start_soon(restart_s)
+        world.signal("stop")
+        world.run(20)
+        assert world.events("concluded")
+        if len(world.events("concluded")) < 2:
+            pytest.fail(f"the standby has trained on, to step {world.furthest}")
+        assert world.committed == world.furthest
 
 
 def test_a_stop_is_not_inherited_by_the_next_command():
