@@ -22,14 +22,16 @@ So the floor is the processor time. Fifteen minutes on 32 cores allow 480 core-m
 
 | Option | Gain | Kept |
 |---|---|---|
-| A test for each rewrite, three shares of each mode's drawn programs, and four shares of the cut links' seeds | No processor time. The tests of 211 and 186 core-seconds no longer decide when the idle queue ends. Under load their longest parts took 221 and 75 s, where the whole tests are listed at 1,127 and 1,076 s on another day | yes |
+| A test for each rewrite, and four shares of the cut links' seeds | No processor time, but other cores can help. Under load the longest rewrite took 221 s, where the whole test is listed at 1,127 s on another day | yes |
+| Three shares of each mode's drawn programs | The longest share took 64 to 75 s under load, where the whole mode takes 186 core-seconds. But it checks other programs: see below | no |
 | Print each phase's core-minutes | It shows the floor after every run | yes |
 | Give each queue its own files | Collecting takes 19.2 core-seconds for all files, 17.8 for the idle queue's and 15.1 for the timed queue's. That saves 1.3 core-minutes after the listing's own cost, and the listing delays both queues by 19 s. Both queues import PyTorch and JAX, which is most of it | no |
 | Mark the timed folders' tests one by one | Of their 855 recorded functions, the 392 that might move take under a second each, of 7,022 s in all. A wrong mark would starve a test that has a timeout | no |
 | Pause the collector during imports | It takes a fifth of importing Transformers, but the command, the fork server and a job's import already pause it | done before |
 | Huge pages in malloc | 11.5 core-seconds against 12.4 for those imports, in one run each, which is within the noise | no |
 
-The first way to share a seed counted a passed-over case as a valid one. If its owner then rejected it, two shares could land on one case. A reader found that, and each share now owns every third draw.
+Hypothesis's next draw depends on the earlier verdicts, so its seed cannot be shared. Our first try counted a passed-over case as valid, and two shares could land on one case.
+The second gave each share every third draw. A reader measured 13 or 14 distinct cases in place of 15, only four of them the same as before, so we undid it. [The patch](ci-floor-shares.patch) has that try.
 
 ## What is left
 

@@ -1,7 +1,6 @@
 """Lets Hypothesis draw the cases, so that one which fails is shrunk to a small program."""
 
 import hashlib
-import itertools
 from collections import Counter
 from dataclasses import dataclass, field
 from unittest import mock
@@ -44,18 +43,13 @@ class Tally:
             setattr(self, name, getattr(self, name) | value if isinstance(value, set) else getattr(self, name) + value)
 
 
-def search(mode: str, count: int, seed: int, shrink: bool = True, share: tuple[int, int] = (0, 1)) -> Tally:
-    """Checks `count` cases in the named mode, and raises for the first that fails.
-
-    With a `share` of (1, 3) it takes them from draws 1, 4, 7 and so on, so that three tests can share a seed.
-    """
-    tally, has_failed = Tally(), False
-    own, shares = share
-    turns = itertools.cycle(range(shares))
+def search(mode: str, count: int, seed: int, shrink: bool = True) -> Tally:
+    """Checks `count` cases in the named mode, and raises for the first that fails."""
+    tally = Tally()
 
     @hypothesis.seed(seed)
     @hypothesis.settings(
-        max_examples=count if shares == 1 else 4 * count * shares,  # A rejected case costs its share a whole round.
+        max_examples=count,
         deadline=None,
         database=None,
         phases=[Phase.generate, Phase.shrink][: 1 + shrink],
@@ -64,10 +58,7 @@ def search(mode: str, count: int, seed: int, shrink: bool = True, share: tuple[i
     )
     @hypothesis.given(cases_to_rewrite if mode.startswith("rewritten") else cases)
     def matches_one_device(case):
-        nonlocal has_failed
         hypothesis.assume(case.outputs)
-        if (next(turns) != own or tally.passed == count) and not has_failed:
-            return
         try:
             check(case, mode)
         except NoReference:
@@ -75,9 +66,6 @@ def search(mode: str, count: int, seed: int, shrink: bool = True, share: tuple[i
             hypothesis.reject()
         except NothingToRewrite:
             hypothesis.reject()
-        except Exception:
-            has_failed = True  # Every case must be checked while Hypothesis shrinks this one.
-            raise
         with precision(case.has_64_bits):
             names = case.primitives()
         name = hashlib.sha256(f"{mode} {case.seed} {case!r}".encode()).digest()

@@ -16,7 +16,6 @@ from tests.fuzz.search import FEATURED, search
 from tests.support.jax_versions import existing
 
 MAX_DRAWS = 200
-CASES_IN_A_SHARE, SHARES = 5, 3
 ON_WORKERS = ("forced_native", "compiled_native", "compiled_jax", "rewritten_native")
 MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle", "update_row"}
 """No JAX program has these, so no generator can. A test below shows that the fuzzer runs them on a mesh."""
@@ -52,12 +51,11 @@ def test_generator(name):
     assert not missing, f"{name} never drew these"
 
 
-@pytest.mark.parametrize("share", range(SHARES))
 @pytest.mark.parametrize(
     "mode", [pytest.param(mode, marks=[pytest.mark.processes] * (mode in ON_WORKERS)) for mode in MODES]
 )
-def test_drawn_programs(mode, share):
-    assert search(mode, CASES_IN_A_SHARE, seed=0, share=(share, SHARES)).passed == CASES_IN_A_SHARE
+def test_drawn_programs(mode):
+    assert search(mode, count=15, seed=0).passed == 15
 
 
 @pytest.mark.parametrize(
