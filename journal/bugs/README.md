@@ -140,6 +140,8 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Slow commits were blamed on the network](slow_commits_blamed_on_links.md)
 - [A new leader reported an old failure](new_leader_reports_stale_failure.md)
 - [A restart of the coordinator moved healthy ranks](coordinator_restart_moves_healthy_ranks.md)
+- [A leader died between a verdict and its event](leader_dies_between_a_verdict_and_its_event.md)
+- [asyncio closed a connection twice](asyncio_closes_a_connection_twice.md)
 
 ## Slurm
 
