@@ -37,3 +37,5 @@ The second gave each share every third draw. A reader measured 13 or 14 distinct
 
 The dearest groups are the planning of models that once ran away (16 core-minutes), the fuzzed jobs (14), the examples (10), the sanitizers (9), the architectures against eager PyTorch (9) and the generators (9).
 Each guards a bug that was found, or is a fault test. So reaching 15 minutes takes a cheaper start of a command, which users would gain from too, or moving fuzzers' fixed seeds out of CI.
+
+A whole run of this release took 32 minutes, with other work beside it, and used about 770 core-minutes: 425 in the timed queue and 269 in the idle one. So it needs at least 24 minutes on 32 cores, and **the target is missed.**

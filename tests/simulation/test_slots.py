@@ -8,7 +8,7 @@ from meshcut.runtime.protocol.agent.slots import MachineSlots
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.transitions import Transitions
-from tests.simulation import faults, slots
+from tests.simulation import faults, schedules, slots
 from tests.simulation.oracle import Violation
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
 from tests.simulation.test_planted_bugs import plant
@@ -212,6 +212,12 @@ def test_no_schedule_with_slots_breaks_a_promise(share):
     for seed in range(share * SEEDS_IN_A_SHARE, (share + 1) * SEEDS_IN_A_SHARE):
         causes |= {event.get("cause") for event in slots.play_slots_seed(seed).history}
     assert "slot" in causes
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=Violation)
+def test_a_run_gets_round_a_dead_disk_and_a_machine_that_its_leader_cannot_reach():
+    """Rank 1 goes back and forth between those two machines, although the standby can reach the second."""
+    schedules.play(*slots.draw_slots(493), seed=3)
 
 
 BUGS = {

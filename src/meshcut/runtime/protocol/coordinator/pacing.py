@@ -39,7 +39,6 @@ HEALING_PATIENCE_S = 5.0
 """Once commits have waited this long for the copies of earlier ones, saves that lack room are skipped."""
 KEEPING_SHARE = 0.012
 """Filling slots may take this share of the time of a run that has had no failure."""
-MOST_EARNED_KEEPS = 1.5
 KEEPING_OVERHEAD_S = 0.0005
 """What the messages about one kept step cost a machine."""
 RETRY_SAVE_AFTER_S = 2.0
@@ -108,7 +107,10 @@ class CheckpointInterval:
         return max(chosen_s, 1.5 * min(self._busy_s), self.SHORTEST_S)
 
     def steps_between_keeps(self, now: float) -> float:
-        """Returns how many steps pay for one that is kept. Once the run has failed, Young's formula may allow fewer."""
+        """Returns how many steps pay for one that is kept. Once the run has failed, Young's formula may allow fewer.
+
+        Short steps are kept only once in a window, since the older slot is freed by the grant that follows.
+        """
         if self.fill_s is None:
             return math.inf
         cost_s = self.fill_s + KEEPING_OVERHEAD_S
@@ -117,12 +119,7 @@ class CheckpointInterval:
             interval_s = min(interval_s, math.sqrt(2 * cost_s * self._uptimes_s(now)[1]))
         if not self.step_s:
             return 1 if interval_s <= self.SHORTEST_S else math.inf
-        return interval_s / self.step_s
-
-    @property
-    def fewest_between_keeps(self) -> float:
-        """Short steps are kept only once in a window, since the older slot is freed by the grant that follows."""
-        return 1 if self.has_long_steps else TIME_AHEAD_S / self.step_s
+        return max(interval_s, 0.0 if self.has_long_steps else TIME_AHEAD_S) / self.step_s
 
     def is_worth_a_commit(self, steps: int) -> bool:
         """Returns whether to commit this many kept steps, and not run them again. A window of steps runs meanwhile."""
@@ -149,19 +146,12 @@ class Keeps:
     def __init__(self) -> None:
         self.steps: list[int] = []
         self._last = 0
-        self._earned = 0.0
-        """How many keeps the steps so far have paid for, less those that were granted."""
 
-    def grant(self, step: int, every: float, fewest: float, last_save: int) -> None:
-        """Decides on a step that is being granted. One in `every` is kept, and never two within `fewest` steps.
-
-        A save serves as well, so a keep that is due soon after one is put off, unless every step can be kept.
-        """
-        self._earned = min(self._earned + 1 / every, MOST_EARNED_KEEPS)
-        since = step - max(self._last, last_save)
-        if max(every, fewest) <= 1 or (self._earned >= 1 and since >= max(every / 2, fewest, 1)):
+    def grant(self, step: int, every: float, last_save: int, is_saved: bool) -> None:
+        """Decides on a step that is being granted. A save serves as well, unless every step can be kept."""
+        if every <= 1 or (step - max(self._last, last_save) >= every and not is_saved):
             self.steps.append(step)
-            self._last, self._earned = step, max(self._earned - 1, 0.0)
+            self._last = step
 
     def decide(self, step: int) -> bool:
         """Takes a step off the list, and returns whether it was there."""
@@ -342,7 +332,7 @@ class StepWindow:
                     break
                 self.has_skipped_save = True
             self.repeating.grant(step, self._may_hold_up_repeat(step))
-            self.keeps.grant(step, between_keeps, self._interval.fewest_between_keeps, self._last_save)
+            self.keeps.grant(step, between_keeps, self._last_save, is_saved=step == self._last_save)
             self.run_until = step
         return self.run_until > before
 
