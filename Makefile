@@ -9,7 +9,7 @@ BUILD_INPUTS := pyproject.toml constraints.txt $(shell find native -type f)
 NEWEST := $(VENV)/newest
 NEWEST_INSTALLED := $(NEWEST)/.installed
 # These tests do not depend on the release of JAX, so they run on the oldest alone.
-NOT_ON_NEWEST := accelerators checker checkpoint deploy known_issues rpc runtime simulation torch
+NOT_ON_NEWEST := accelerators checker commits deploy known_issues rpc runtime simulation torch
 # The accelerators' compilers take about 2 GB and load into every JAX process, so they have an environment of their own.
 ACCELERATORS := $(VENV)/accelerators
 ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed

@@ -12,12 +12,12 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.backends.cpu import determinism, patches
-from meshcut.backends.cpu.transport.ops import Collectives
-from meshcut.backends.cpu.transport.transport import Transport, Tuning
+from meshcut.backends.native import determinism, patches
+from meshcut.backends.native.transport.ops import Collectives
+from meshcut.backends.native.transport.transport import Transport, Tuning
+from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh, Sharding, Transfer, num_shards
 from meshcut.sharding.collective_plan import sent_elements
-from meshcut.target import Target
 
 VARIANTS = {"default": Tuning(), "rings": Tuning(zero_copy=False), "sleep": Tuning(spin_s=0), "tcp": Tuning()}
 Buckets = list[list[Transfer]]

@@ -27,7 +27,7 @@ from benchmarks.runs import Case, WrongAnswer
 
 from checker.lab.wrong_bits import WrongBits
 from meshcut import rpc
-from meshcut.runtime.telemetry.events import EventTail
+from meshcut.runtime.history.events import EventTail
 
 TINY = Case("decoder", "data=2,model=2", "tiny")
 ENDLESS = 10**9

@@ -21,7 +21,7 @@ from typing import NamedTuple
 from runs import MESHCUT
 
 from meshcut.backends.accelerator.compiler import compile_module
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 
 HERE = Path(__file__).resolve().parent
 sys.path.insert(0, str(HERE / "peer"))

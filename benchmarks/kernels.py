@@ -5,7 +5,7 @@ python benchmarks/kernels.py [PART OF A NAME ...]
 
 import os
 
-from meshcut.backends.cpu import determinism
+from meshcut.backends.native import determinism
 
 os.environ.update(determinism.worker_environment())
 
@@ -19,13 +19,13 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.backends.cpu.backend import CpuBackend
-from meshcut.backends.cpu.runner import Runner
-from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.backends.interface import DeviceFunction
+from meshcut.backends.native.backend import CpuBackend
+from meshcut.backends.native.runner import Runner
+from meshcut.backends.native.transport.transport import Transport
+from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh, Sharding
-from meshcut.target import Target
 
 REPEATS = 7
 NHWC, NCHW = ("NHWC", "HWIO", "NHWC"), ("NCHW", "OIHW", "NCHW")

@@ -26,9 +26,9 @@ from light_agents import Shape, host_agents, partial_digest
 from runs import MESHCUT, WrongAnswer
 
 from meshcut import rpc
-from meshcut.checkpoint.shards import digest
-from meshcut.runtime.os.processes import allow_many_files
-from meshcut.runtime.telemetry.events import EventTail, decode_events
+from meshcut.commits.shards import digest
+from meshcut.runtime.history.events import EventTail, decode_events
+from meshcut.system.processes import allow_many_files
 
 LEADER_HOST = "127.0.0.2"
 """Agents reach it from 127.0.0.1, so the leader looks after their connections as it does those of other machines."""

@@ -20,10 +20,11 @@ import msgspec
 import xxhash
 
 from meshcut import rpc
-from meshcut.checkpoint import Placement
-from meshcut.checkpoint.shards import peers
+from meshcut.commits import Placement
+from meshcut.commits.shards import peers
 from meshcut.rpc.redundant import CONNECTIONS
 from meshcut.runtime.config import EventLines, FetchCommits, FetchProgram, PackedProgram, Welcome
+from meshcut.runtime.history.events import encode_event
 from meshcut.runtime.protocol import Agent, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -34,7 +35,6 @@ from meshcut.runtime.services.agent import BACKUP_DELAY_S
 from meshcut.runtime.services.downloads import fetch_commits
 from meshcut.runtime.services.event_loop import EventLoop, connections, give_way
 from meshcut.runtime.services.starts import PackedStart, StartReceiver
-from meshcut.runtime.telemetry.events import encode_event
 
 TIMING = Timing()
 TICK_S = 0.25

@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 
 from meshcut.compiler import Options, compile_job
+from meshcut.hardware.target import Target
 from meshcut.job import JobSpec, load_job
-from meshcut.target import Target
 
 
 def main() -> None:

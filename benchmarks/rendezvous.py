@@ -17,11 +17,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 
-from meshcut.backends.xla.coordination import join_group, start_coordination_service, start_relay
-from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
+from meshcut.backends.jax.coordination import join_group, start_coordination_service, start_relay
+from meshcut.backends.jax.monitors.gloo_progress import GlooProgress
 from meshcut.rpc import LOOPBACK, Address, tcp
 from meshcut.rpc.links import LibraryLinks, LinkMonitor
-from meshcut.runtime.os.processes import allow_many_files
+from meshcut.system.processes import allow_many_files
 
 KEY = os.urandom(32)
 TOPOLOGY_BYTES = 60

@@ -25,11 +25,11 @@ import storage
 from local_disks import LocalDisks
 from safetensors import safe_open
 
-from meshcut import checkpoint, rpc
-from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.shards.peers import Peers
+from meshcut import commits, rpc
+from meshcut.commits.etcd.client import EtcdCluster
+from meshcut.commits.shards.peers import Peers
 from meshcut.sharding import Mesh, Sharding, boxes
-from meshcut.threads import read_status
+from meshcut.system.threads import read_status
 
 WORKERS, COMMITS = 4, 2
 ADAPTER_JOB = """
@@ -123,7 +123,7 @@ def adapter(folder: Path, args: argparse.Namespace) -> None:
 
 def log(folder: Path, args: argparse.Namespace) -> None:
     with LocalDisks(folder) as host:
-        etcd = checkpoint.Etcd.of([f"https://{host.etcd}"], "run", folder / "secret")
+        etcd = commits.Etcd.of([f"https://{host.etcd}"], "run", folder / "secret")
         EtcdCluster(etcd, retry_for_s=60).call("/kv/range", {"key": "AA=="})
         writer = storage.started_log(folder / "leader", storage.schema_of(512, 1), etcd)
         (server,) = Path(f"/proc/{host.member.pid}/task/{host.member.pid}/children").read_text().split()
@@ -131,7 +131,7 @@ def log(folder: Path, args: argparse.Namespace) -> None:
             commit = writer.commit(step, np.random.default_rng(step).integers(1, 2**63, 512).tolist(), older=4)
             if step % max(args.commits // 5, 1) == 0:
                 began_at = time.monotonic()
-                assert checkpoint.open_log(folder / "leader", etcd).commits[-1] == commit
+                assert commits.open_log(folder / "leader", etcd).commits[-1] == commit
                 open_ms = (time.monotonic() - began_at) * 1e3
                 sizes = {file.name: file.stat().st_size / 1e6 for file in (folder / "etcd").rglob("*")}
                 print(
@@ -153,16 +153,16 @@ async def time_many_shards(folder: Path, machines: int) -> dict[str, float]:
     mesh, secret, cpu_s = Mesh.of({"data": machines, "model": 8}), rpc.Secret.generate(), {}
     sharding = Sharding((mesh.sub_axes_of("data"), mesh.sub_axes_of("model")))
     whole = np.arange(machines * 4 * 256, dtype=np.uint32).reshape(-1, 256)
-    leaves = [checkpoint.SavedLeaf(f"w{index}", whole.shape, "uint32", sharding) for index in range(8)]
-    schema, save, source = checkpoint.Schema.of(mesh, leaves), checkpoint.Save(1, 1), checkpoint.Shards(folder)
+    leaves = [commits.SavedLeaf(f"w{index}", whole.shape, "uint32", sharding) for index in range(8)]
+    schema, save, source = commits.Schema.of(mesh, leaves), commits.Save(1, 1), commits.Shards(folder)
     writer = storage.started_log(folder, schema)
     blocks = (boxes.view(whole, boxes.whole(whole.shape), sharding.box(whole.shape, rank)) for rank in range(mesh.size))
     checksums = [source.write(schema, save, rank, [block] * len(leaves)) for rank, block in enumerate(blocks)]
-    empty = checkpoint.Shards(folder / "empty")
-    healing, serving = [await checkpoint.CopyService.start(on, secret, "m0", rpc.Address()) for on in (empty, source)]
+    empty = commits.Shards(folder / "empty")
+    healing, serving = [await commits.CopyService.start(on, secret, "m0", rpc.Address()) for on in (empty, source)]
     ranks = (tuple(range(8 * index, 8 * index + 8)) for index in range(machines))
-    placed = (checkpoint.Machine(f"m{index}", serving.address, each, f"m{index}") for index, each in enumerate(ranks))
-    writer.record_placement(checkpoint.Placement(tuple(placed)))
+    placed = (commits.Machine(f"m{index}", serving.address, each, f"m{index}") for index, each in enumerate(ranks))
+    writer.record_placement(commits.Placement(tuple(placed)))
 
     @contextlib.contextmanager
     def timed(name: str) -> Iterator[None]:
@@ -175,7 +175,7 @@ async def time_many_shards(folder: Path, machines: int) -> dict[str, float]:
         writer.commit(1, checksums, room=source.room([save]))
     with timed("healing a machine"), healing.connect() as pool:
         assert await healing.heal(writer.checkpoint(), pool) == [] and len(empty.held(save, checksums)) == 16
-    with timed("export"), checkpoint.read_saved(folder) as reader:
+    with timed("export"), commits.read_saved(folder) as reader:
         assert all(np.array_equal(reader.read_whole(leaf.name), whole) for leaf in leaves)
     with timed("finding its machines"):
         saved, others = writer.checkpoint(), Peers(secret)

@@ -23,8 +23,8 @@ from torch.utils import data
 from meshcut.data.cursor import Cursor
 from meshcut.data.feed import Feed
 from meshcut.data.for_jax import as_batch_function
+from meshcut.data.nests import map_nests
 from meshcut.data.reading import Reading
-from meshcut.nests import map_nests
 
 BATCH, WORKERS, SECONDS = 64, 3, 3.0
 FOLDER = tempfile.TemporaryDirectory()

@@ -16,12 +16,12 @@ from pathlib import Path
 
 import numpy as np
 
-from meshcut import checkpoint as store
+from meshcut import commits as store
 from meshcut import rpc
-from meshcut.checkpoint.formats.export import export_safetensors
-from meshcut.checkpoint.formats.selection import Selection
+from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh, Sharding
-from meshcut.target import Target
+from meshcut.weights.export import export_safetensors
+from meshcut.weights.selection import Selection
 
 REPEATS = 5
 LEAVES = 40

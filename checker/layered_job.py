@@ -36,7 +36,7 @@ def _alter_trips_after_hashing() -> None:
 
 
 def _alter_next_block(name: str, value: int) -> None:
-    ring = sys.modules["meshcut.runtime.input.ring"]
+    ring = sys.modules["meshcut.runtime.loader.ring"]
     block_of = ring.block_of
 
     def altered(whole, leaf, rank):

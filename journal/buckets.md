@@ -7,7 +7,7 @@ storage it had on about 30 lines, so a third kind would have added a branch to e
 
 ## The design
 
-**One `Storage`** (`checkpoint/storages/`) has the log, the shards, the locks and a few properties. The runtime still passes etcd's settings along, and
+**One `Storage`** (`commits/storages/`) has the log, the shards, the locks and a few properties. The runtime still passes etcd's settings along, and
 three lines still branch on them: one starts an agent's copy service, one compares two coordinators' logs, and one words a message.
 
 | Question | Chosen | Rejected, and why (none of these was built) |

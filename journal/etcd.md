@@ -37,7 +37,7 @@ moved aside only after the others have committed a write without it, so nothing 
 
 The code stays, and is confined.
 
-- All of it is in `checkpoint/etcd/`, behind the extra `meshcut[etcd]`. A run imports only `client.py`, so a lab that has
+- All of it is in `commits/etcd/`, behind the extra `meshcut[etcd]`. A run imports only `client.py`, so a lab that has
   its own etcd runs none of the rest. That lab must itself never restore one member from a backup.
 - Three tests fail when an assumption does. One compares our reading of the WAL with etcd's own figure. One shows that
   plain etcd still loses the entry; when it stops doing so, the comparison can go. One checks that a WAL which cannot be

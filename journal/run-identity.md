@@ -35,7 +35,7 @@ None of these was a matter of speed, so they were judged by the cases above.
    lacks that entry, and a resumed copy has another writer's in its place. It costs no write.
 
 We took 5, with the identifier of 1 in every entry and in a label among the shards, since local disks have no log.
-`checkpoint/ownership.py` has the one check. It is made in four places:
+`commits/ownership.py` has the one check. It is made in four places:
 
 - before an agent or a standby joins, and again at each new generation and once a second;
 - before every shard is written, and again before it is renamed into place;

@@ -7,7 +7,7 @@ the log, the policy, the resume's check and the placement. Failure domains, the 
 |---|---|
 | Go on adding optional fields | An earlier release would read the new entries and ignore what it does not know, such as a commit that must be kept |
 | A command that rewrites a run | Entries are written once, and fencing rests on that. An export would also need write access |
-| **Convert each entry as it is read** | Chosen. `checkpoint/log/upgrade.py` edits plain dictionaries, before they are checked against today's types |
+| **Convert each entry as it is read** | Chosen. `commits/log/upgrade.py` edits plain dictionaries, before they are checked against today's types |
 
 One log can hold both formats, and shard files do not change. We meant to give the fields that are stored as `epoch`, `links` and `layout` their present
 names too. We left them, because that gains nothing and people's scripts read entries.

@@ -61,4 +61,4 @@ Under Slurm, `submit` creates the run. A script that the user gives to `sbatch` 
 
 ## Tests
 
-tests/deploy/test_lost_domain.py destroys either rack under `submit --hosts`, and tests/runtime/test_survival.py the leader and all of etcd in a run that was started by hand. tests/checkpoint/test_log_copies.py has the fencing, damaged copies and seeded histories.
+tests/deploy/test_lost_domain.py destroys either rack under `submit --hosts`, and tests/runtime/test_survival.py the leader and all of etcd in a run that was started by hand. tests/commits/test_log_copies.py has the fencing, damaged copies and seeded histories.

@@ -108,4 +108,4 @@ or were found by comparing short functions, and are now written once: the flags 
 IP address, the options for several machines, and the folder of the caches. Two of that folder's three copies would have made a directory called `~`
 for a user with no home. Such a user now goes without those caches, as with the third. About a dozen helpers of one or two lines still exist twice.
 
-Vulture found two functions and one attribute that nothing used. No code for old programs was found, and `checkpoint/log/upgrade.py` is the only code for old runs.
+Vulture found two functions and one attribute that nothing used. No code for old programs was found, and `commits/log/upgrade.py` is the only code for old runs.

@@ -24,7 +24,7 @@ that deletes or overwrites was read against it.
 | `formats/uploads.py` | An earlier export at a URL | **Wrong**: it went before a byte was read. It now goes last. Two exports at once [overwrote each other's shards](bugs/overlapping_exports_to_one_url_leave_no_weights.md), and a change of several files [had no way back](bugs/failed_upload_of_an_adapter_destroys_the_earlier_export.md) |
 | `Upload.orbax` | The files of an unfinished upload | Its own list names them, some are lacking, and its lease is free |
 | `drafts.py`, `deploy/etcd/proxy.py` | The folders of killed processes | Their locks are free |
-| `cloud/cache.py` | Cached ranges | They can be fetched again |
+| `storage/cloud/cache.py` | Cached ranges | They can be fetched again |
 | `deploy/etcd/data_dir.py`, `wal.py` | A member's replaced data, and unused space | Another log has been compared entry by entry. Otherwise the data is kept for the operator |
 | `deploy/etcd/snapshots.py` | The copy of the database for the previous snapshot | It goes before the new one is written, but is of no use once etcd has a newer snapshot |
 | `snapshots.restore_database`, `DataDir.set_database_aside` | A member's database | The copy has a checksum, and the write-ahead log has the rest. The old one is kept until the member has caught up |

@@ -14,7 +14,7 @@ from hypothesis.internal.conjecture import providers
 VIRTUAL_DEVICES = 24
 IN_REAL_TIME = (
     "tests/backends/transport/",
-    "tests/checkpoint/",
+    "tests/commits/",
     "tests/deploy/",
     "tests/known_issues/",
     "tests/rpc/",

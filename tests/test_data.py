@@ -8,7 +8,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshcut import corpus, data
+from meshcut import data
+from meshcut.data import corpus
 from meshcut.errors import BadInput
 
 

@@ -15,8 +15,8 @@ from safetensors.numpy import load_file, save_file
 from meshcut.errors import BadInput
 from meshcut.job import JobSpec, load_job
 from meshcut.job.user_code import user_code
-from meshcut.permissions import TRUSTED_VARIABLE
-from tests.checkpoint.support import meshcut
+from meshcut.storage.permissions import TRUSTED_VARIABLE
+from tests.commits.support import meshcut
 from tests.runtime.commands import JOB
 
 pytestmark = pytest.mark.needs("other users")

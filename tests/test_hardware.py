@@ -11,10 +11,10 @@ from meshcut.api.plan_options import compiler_options
 from meshcut.backends.accelerator import compiler
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
-from meshcut.hardware import TARGETS, find_target
+from meshcut.hardware.catalogue import TARGETS, find_target
+from meshcut.hardware.target import Link, Target
 from meshcut.rules import rule_for
 from meshcut.sharding import Mesh
-from meshcut.target import Link, Target
 
 
 def written(tmp_path, description):

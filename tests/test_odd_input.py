@@ -5,7 +5,7 @@ import pytest
 from meshcut.errors import BadInput
 from meshcut.job.user_code import user_code
 from meshcut.rpc import frames
-from meshcut.units import parse_bytes
+from meshcut.support.units import parse_bytes
 
 
 @pytest.mark.parametrize("text", ["caf\udce9.npy", "x" * 10**7], ids=["not UTF-8", "huge"])

@@ -1,6 +1,6 @@
 """A library is known by its installer's record, and not by the name of its folder."""
 
-from meshcut.own_code import installed_path, is_model_file, is_users_file
+from meshcut.project.own_code import installed_path, is_model_file, is_users_file
 
 
 def test_what_pip_has_put_in_any_folder_is_installed(tmp_path, monkeypatch):

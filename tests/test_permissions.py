@@ -13,19 +13,20 @@ from py_compile import PycInvalidationMode
 import msgspec
 import pytest
 
-from meshcut import corpus, data, rpc
-from meshcut.checkpoint import lock_run, read_saved
-from meshcut.checkpoint.formats.export import export_destination
+from meshcut import data, rpc
 from meshcut.cli.export import serve
 from meshcut.cli.options import read_file
+from meshcut.commits import lock_run, read_saved
 from meshcut.compiler.cache import BUNDLES
+from meshcut.data import corpus
 from meshcut.errors import BadInput
-from meshcut.hardware import read_target
+from meshcut.hardware.catalogue import read_target
 from meshcut.job.load import read_job_file
 from meshcut.project import packing
 from meshcut.report.status import run_status
-from meshcut.runtime.telemetry.events import append_lines
-from tests.checkpoint.support import small_schema
+from meshcut.runtime.history.events import append_lines
+from meshcut.weights.export import export_destination
+from tests.commits.support import small_schema
 from tests.runtime.commands import JOB, Command, train
 from tests.support.needs import needs_etcd
 from tests.support.stranger import STRANGER, as_stranger, public_directory

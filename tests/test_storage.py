@@ -8,11 +8,11 @@ from pathlib import Path
 import pytest
 
 import meshcut
-from meshcut import storage
-from meshcut.checkpoint.replication.sites import default_failure_domain
+from meshcut.commits.replication.sites import default_failure_domain
 from meshcut.deploy.roles import with_own_domain
 from meshcut.errors import BadInput
-from tests.checkpoint.support import meshcut as command
+from meshcut.storage import kinds as storage
+from tests.commits.support import meshcut as command
 from tests.runtime.commands import JOB
 
 TRAIN = "train", JOB, "--mesh", "data=1,model=1", "--steps", 1

@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshcut.tokens.documents import CHUNK_CHARACTERS, read_chunks
+from meshcut.data.tokens.documents import CHUNK_CHARACTERS, read_chunks
 
 
 @pytest.mark.parametrize("ending", ["。\n", "。\n\n"])

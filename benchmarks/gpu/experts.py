@@ -117,7 +117,7 @@ options = {"xla_gpu_enable_triton_gemm": False} | (
 )
 if "--deviceless" in sys.argv:
     from meshcut.backends.accelerator import compiler, topology
-    from meshcut.hardware import TARGETS
+    from meshcut.hardware.catalogue import TARGETS
 
     described = type("Device", (), {"core_count": 132})  # JAX's example asks the first device for this.
     jax.devices()

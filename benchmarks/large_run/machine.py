@@ -35,7 +35,7 @@ from typing import TYPE_CHECKING
 import psutil
 
 if TYPE_CHECKING:
-    from meshcut.checkpoint import CommitLog
+    from meshcut.commits import CommitLog
 
 COORDINATORS, ETCD_MEMBERS, FIRST_AGENT = range(2), range(2, 5), 5
 FAULTS = ("kill", "pause", "cut", "rack", "leader")
@@ -120,14 +120,14 @@ class Machine:
             self.note("done")
 
     def await_commit(self, step: int, poll_s: float = POLL_S) -> "CommitLog":
-        from meshcut import checkpoint  # Most machines never need it, and have one core on which to start.
+        from meshcut import commits  # Most machines never need it, and have one core on which to start.
         from meshcut.errors import MeshcutError
 
-        etcd, log = checkpoint.Etcd.of(self.etcd.split(","), self.args.name, self.args.secret_file), None
+        etcd, log = commits.Etcd.of(self.etcd.split(","), self.args.name, self.args.secret_file), None
         problem = None
         while time.monotonic() < self.ends_at:
             try:
-                log = log or checkpoint.open_log(self.folder / "reader", etcd)
+                log = log or commits.open_log(self.folder / "reader", etcd)
                 log.refresh()
                 if (latest := log.retained.latest) and latest.step >= step:
                     return log

@@ -21,7 +21,7 @@ import torch
 import transformers as hf
 
 import meshcut.torch
-from meshcut.checkpoint.safetensors_header import encode_header
+from meshcut.commits.safetensors_header import encode_header
 
 _SIZES = "hidden_size intermediate_size num_hidden_layers num_attention_heads num_key_value_heads".split()  # noqa: SIM905
 MODELS = {

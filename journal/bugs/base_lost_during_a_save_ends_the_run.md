@@ -12,7 +12,7 @@ gives read errors ten times. Another try at the last step writes the lost pieces
 The first version discarded the failed save's files even if an earlier attempt at its commit had gone unanswered, and might have landed. That was found while listing
 [what is deleted](../what-is-deleted.md). Such a save still ends the generation.
 
-**Test.** `test_a_base_that_is_lost_during_a_save_costs_only_that_save` and `test_a_save_whose_commit_may_have_landed_is_never_discarded`, in `tests/checkpoint/test_losses.py`.
+**Test.** `test_a_base_that_is_lost_during_a_save_costs_only_that_save` and `test_a_save_whose_commit_may_have_landed_is_never_discarded`, in `tests/commits/test_losses.py`.
 `test_another_try_at_a_save_writes_the_same_bytes` demanded that a second try refer to a deleted base, which no commit could then use. It now demands that where the base has other copies.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 **Cause.** The thread that supervises also prints.
 
 **Fix.** `train`, `agent`, `etcd`, `serve`, the coordinator and the agent write through streams that drop what cannot be written
-(`runtime/os/streams.py`). Standard error waits a second for room, and then drops lines until there is some.
+(`system/streams.py`). Standard error waits a second for room, and then drops lines until there is some.
 
 **Test.** `tests/runtime/test_output.py`: `test_a_reader_that_stops_reading_holds_up_nothing`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Only the link is deleted.
 
-**Test.** `test_a_save_that_is_restored_by_a_link_leaves_its_backup_alone` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_a_save_that_is_restored_by_a_link_leaves_its_backup_alone` in `tests/commits/test_losses.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A directory's reader reads them too.
 
-**Test.** `test_a_history_that_is_copied_from_a_bucket_is_whole` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_a_history_that_is_copied_from_a_bucket_is_whole` in `tests/commits/test_losses.py`.
 
 **Cost.** None.

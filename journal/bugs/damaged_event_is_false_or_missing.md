@@ -8,6 +8,6 @@
 
 **Fix.** A worker reports nothing once a later generation has saved. The leader reports a file of the latest commit that it finds missing. At first a replaced leader did so too, as a review found, so it now confirms its lead.
 
-**Test.** `test_a_replaced_worker_does_not_call_a_collected_base_damaged` in `tests/checkpoint/test_reuse.py`, and `test_a_lost_base_is_reported_although_no_later_save_looks_at_it` in `test_losses.py`.
+**Test.** `test_a_replaced_worker_does_not_call_a_collected_base_damaged` in `tests/commits/test_reuse.py`, and `test_a_lost_base_is_reported_although_no_later_save_looks_at_it` in `test_losses.py`.
 
 **Cost.** One file may be reported twice.

@@ -6,7 +6,7 @@
 
 **Cause.** [An error was final](job_object_trains_on_a_half_filled_cache.md) only for the run in which it happened.
 
-**Fix.** Each error is kept with the function until the caller has been shown it (`runtime/input/unseen_errors.py`). The first run that would go beyond its batch raises it.
+**Fix.** Each error is kept with the function until the caller has been shown it (`runtime/loader/unseen_errors.py`). The first run that would go beyond its batch raises it.
 
 A caller who has seen the error and tries again gets a second call, as in their own loop, with whatever that call then returns. Refusing it would end every loop that retries a failed read.
 

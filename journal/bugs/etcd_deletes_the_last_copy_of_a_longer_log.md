@@ -9,7 +9,7 @@
 data of an unfinished rejoin, which used to be deleted unseen, follows the same rule.
 
 **Test.** `test_the_only_copy_of_another_history_is_kept_although_the_new_log_is_longer` in
-`tests/checkpoint/test_etcd_recovery.py`.
+`tests/commits/test_etcd_recovery.py`.
 
 **Cost.** Both logs are read once after a rejoin; not measured. A damaged log, or one that ends in a proposal that was never
 committed, now stays in `kept-TIME/` too.

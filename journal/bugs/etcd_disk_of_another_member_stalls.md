@@ -8,6 +8,6 @@ formed a majority.
 **Fix.** A log that another member wrote counts as an empty disk, and the member says so. The other two start, and it rejoins.
 This is better than a refusal, which would keep the log down until somebody came.
 
-**Test.** `test_a_copy_of_another_members_disk_counts_as_empty` in `tests/checkpoint/test_etcd_recovery.py`.
+**Test.** `test_a_copy_of_another_members_disk_counts_as_empty` in `tests/commits/test_etcd_recovery.py`.
 
 **Cost.** The log is read once more at a start; not measured.

@@ -32,7 +32,7 @@ Each reopens a way to lose data, to cure a growth that loses none, so neither wa
 **When it is full.** `train` used to say that etcd did not answer, and that most members must be up. It now says that the database is full, and what to do.
 `test_a_full_database_loses_no_commit_and_says_what_to_do` fills a small one, and finds the commit there after a restart of all members too.
 
-**Test.** `test_two_members_cannot_know_whether_the_third_has_a_commit_that_they_lack` in `tests/checkpoint/test_etcd.py` builds both cases.
+**Test.** `test_two_members_cannot_know_whether_the_third_has_a_commit_that_they_lack` in `tests/commits/test_etcd.py` builds both cases.
 `test_the_entries_of_retired_commits_leave_etcd` is expected to fail.
 
 **Cost.** Nothing has changed but that message.

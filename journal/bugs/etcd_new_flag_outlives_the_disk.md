@@ -11,7 +11,7 @@ can never be. A greeting counts for both sides, because the first to start etcd 
 been started. The special case for a founder that starts late is gone: it rejoins like any other member.
 
 **Test.** `test_new_founds_nothing_when_the_others_are_silent` and
-`test_a_member_that_has_run_is_no_founder_when_its_disk_is_lost` in `tests/checkpoint/test_etcd_recovery.py`.
+`test_a_member_that_has_run_is_no_founder_when_its_disk_is_lost` in `tests/commits/test_etcd_recovery.py`.
 
 **Cost.** Waiting members have one more request. [Another entry](etcd_never_started_member_founds_again.md) covers a member
 that has never been started.

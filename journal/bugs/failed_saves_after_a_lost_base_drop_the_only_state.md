@@ -10,6 +10,6 @@
 A flag that any commit cleared failed under load, since an earlier save that still used the base could land after the report.
 One risk is accepted. If an upload of a first try lands after a second try has done without the lost base, that commit is damaged. Without the second try there would be none.
 
-**Test.** `test_workers_keep_the_only_whole_state_however_many_saves_fail` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_workers_keep_the_only_whole_state_however_many_saves_fail` in `tests/commits/test_losses.py`.
 
 **Cost.** Such a run tries its last save for ever, until it is stopped.

@@ -11,7 +11,7 @@ and as soon as three members have the rebuilt log the other two are made voters 
 
 **Test.** `test_five_members_rejoin_one_at_a_time` and
 `test_five_members_that_were_rebuilt_need_three_disks_again_as_soon_as_three_have_the_log` in
-`tests/checkpoint/test_etcd_recovery.py`. The first replaces the case of `test_one_of_five_members_rejoins_while_another_is_down`
+`tests/commits/test_etcd_recovery.py`. The first replaces the case of `test_one_of_five_members_rejoins_while_another_is_down`
 in which the other member had left, since that demanded the very state that loses the commit.
 
 **Cost.** A member that dies while it rejoins keeps the others from rejoining until it is started again, if need be on an empty

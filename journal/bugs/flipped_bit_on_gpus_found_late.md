@@ -4,7 +4,7 @@
 
 **Cause.** The devices reported progress after every 0.25 s of predicted work, but compared checksums only after every 4 s. So the reports kept a damaged step alive, and a step 2.5 times as slow as predicted missed the 10 s.
 
-**Fix.** An accelerator compares before every report that follows a message, and in every trip of a loop that reports and communicates (`backends/xla/reports.py`). So the next report shows the damage, and if none comes for 6.5 s the step is aborted as a hang. Neither rests on the prediction.
+**Fix.** An accelerator compares before every report that follows a message, and in every trip of a loop that reports and communicates (`backends/jax/reports.py`). So the next report shows the damage, and if none comes for 6.5 s the step is aborted as a hang. Neither rests on the prediction.
 
 An independent review found two kinds of report that still came without a comparison. A long loop in the test of a `while` reported before the decision at which the devices compare, and kept a damaged step alive for as long as it ran. And a pipelined scan's main body did not know of the messages that are spread over it, so a slow layer compared only at its start. Both now compare.
 

@@ -7,6 +7,6 @@
 
 **Fix.** If the highest key does not agree with the count of keys, it counts only if a quorum of members does not deny it.
 
-**Test.** The case `index` of `test_a_flipped_bit_in_one_members_database_hides_no_commit` in `tests/checkpoint/test_etcd.py`.
+**Test.** The case `index` of `test_a_flipped_bit_in_one_members_database_hides_no_commit` in `tests/commits/test_etcd.py`.
 
 **Cost.** None while the keys and their count agree.

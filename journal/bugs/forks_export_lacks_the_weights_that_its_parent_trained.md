@@ -8,6 +8,6 @@
 
 **Fix.** It is looked for there too. If it cannot be read, every leaf counts as trained, unless the present job gives a description with the very same hash.
 
-**Test.** `test_without_the_earlier_description_any_leaf_may_have_been_trained` and `test_a_fork_finds_the_description_of_a_parent_on_local_disks`, in tests/checkpoint/test_descriptions.py.
+**Test.** `test_without_the_earlier_description_any_leaf_may_have_been_trained` and `test_a_fork_finds_the_description_of_a_parent_on_local_disks`, in tests/commits/test_descriptions.py.
 
 **Cost.** Such a run may export a `base/` that it does not need.

@@ -6,7 +6,7 @@
 
 **Cause.** An unused array was refused only if it had the shape of an unloaded weight. So a job also lost a bias, a norm or a whole layer that it lacked.
 
-**Fix.** Quantized codes are refused unless a scale beside them is loaded too. Any other unused array is refused until it is ignored by name (checkpoint/formats/accounting.py). Refusing every one broke `weights_hub_nested_state.py`, which loads five of GPT-2's arrays, and would have broken `weights_newer_dtype_unused.py`. So masks, tied copies, unrelated parts and the rest of a plainly excerpted model pass, if all of the job's weights are loaded. Applying the scales would be a feature, with a layout for each quantizer.
+**Fix.** Quantized codes are refused unless a scale beside them is loaded too. Any other unused array is refused until it is ignored by name (weights/accounting.py). Refusing every one broke `weights_hub_nested_state.py`, which loads five of GPT-2's arrays, and would have broken `weights_newer_dtype_unused.py`. So masks, tied copies, unrelated parts and the rest of a plainly excerpted model pass, if all of the job's weights are loaded. Applying the scales would be a feature, with a layout for each quantizer.
 
 **Test.** `test_quantized_codes_load_only_with_their_scales` and `test_a_model_that_lacks_a_stored_array_is_refused_until_that_is_ignored`.
 

@@ -6,7 +6,7 @@
 **Cause.** The thread that writes events reported its failure on standard error, which raised too.
 
 **Fix.** `train`, `agent`, `etcd`, `serve`, the coordinator and the agent write through streams that drop what cannot be written
-(`runtime/os/streams.py`).
+(`system/streams.py`).
 
 **Test.** `tests/runtime/test_output.py`: `test_the_history_goes_on_after_a_disk_was_full_for_it_and_for_the_log_file`.
 

@@ -5,7 +5,7 @@
 **Cause.** A notice raised in the supervising loop.
 
 **Fix.** `train`, `agent`, `etcd`, `serve`, the coordinator and the agent write through streams that drop what cannot be written
-(`runtime/os/streams.py`).
+(`system/streams.py`).
 
 **Test.** `tests/runtime/test_output.py`: `test_etcd_runs_with_nowhere_to_write_its_notices`.
 

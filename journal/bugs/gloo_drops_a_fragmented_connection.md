@@ -4,7 +4,7 @@
 
 **Cause.** Gloo's dialer first sends a sequence number of 8 bytes. The listener reads it with one `read`, takes a short count for an error, and drops the connection without telling the pair that waits for it.
 
-**Fix.** The gate hands a connection to Gloo only once those 8 bytes are there, or the connection has ended (`SO_RCVLOWAT`, in `backends/xla/gloo_client.py`). All that follows is read in loops.
+**Fix.** The gate hands a connection to Gloo only once those 8 bytes are there, or the connection has ended (`SO_RCVLOWAT`, in `backends/jax/gloo_client.py`). All that follows is read in loops.
 
 **Test.** `test_gloo_connects_although_a_connections_first_bytes_arrive_one_by_one`, which deadlocked before.
 

@@ -4,7 +4,7 @@
 
 **Cause.** XLA connects each group of devices in that group's first collective. It waits for the peers' addresses for 30 s, which cannot be set, and does not wake meanwhile.
 
-**Fix.** Each function is built with a *greeting*: a tiny function with one sum for each group that it uses (`backends/xla/greeting.py`). The workers run those right after they have met, before they load or restore anything. So no call ever connects. A deadline on connecting inside a call would have aborted still more honest steps.
+**Fix.** Each function is built with a *greeting*: a tiny function with one sum for each group that it uses (`backends/jax/greeting.py`). The workers run those right after they have met, before they load or restore anything. So no call ever connects. A deadline on connecting inside a call would have aborted still more honest steps.
 
 **Test.** `test_gloo_has_connected_every_group_before_the_first_call`, and the case `connecting` of `test_a_thread_that_blocks_while_it_waits_for_a_busy_peer_is_found`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** XLA turns it into `t / (a * b)`, and the product underflows.
 
-**Fix.** A quotient that is divided again passes the fence that already guards [a sum's epsilon](../../src/meshcut/frontend/torch/values.py). XLA still simplifies `log(exp(x))`, `sqrt(x * x)` and `exp(x) * exp(y)`, which only avoids an overflow.
+**Fix.** A quotient that is divided again passes the fence that already guards [a sum's epsilon](../../src/meshcut/frontend/torch/symbolic/values.py). XLA still simplifies `log(exp(x))`, `sqrt(x * x)` and `exp(x) * exp(y)`, which only avoids an overflow.
 
 **Test.** `test_a_quotient_by_a_tiny_epsilon_…` in `tests/torch/ops/test_edges.py`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `train` first gives each a new inode if it has other links. With standbys it does not, since another may be using them. A copy that is made during a command shares them until the next.
 
-**Test.** `test_a_backup_of_hard_links_shares_neither_the_lock_nor_the_history` in `tests/checkpoint/test_later_commands.py`.
+**Test.** `test_a_backup_of_hard_links_shares_neither_the_lock_nor_the_history` in `tests/commits/test_later_commands.py`.
 
 **Cost.** The history is copied once.

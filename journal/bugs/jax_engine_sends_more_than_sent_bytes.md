@@ -4,7 +4,7 @@
 
 **Cause.** Neither figure was the payload. `sent_bytes` came from the native engine's geometry, but JAX's collectives also carry padding, and the checksums are compared in one. `measured_sent_bytes` was TCP's count, with Gloo's headers and our frames, where the native engine counts only payload.
 
-**Fix.** `sent_bytes` is counted from the module's own collectives, as it was for accelerators (`backends/xla/traffic.py`). The worker counts the payload of each message that Gloo writes (`native/gloo/frames.cc`). The two share no code.
+**Fix.** `sent_bytes` is counted from the module's own collectives, as it was for accelerators (`backends/jax/traffic.py`). The worker counts the payload of each message that Gloo writes (`native/gloo/frames.cc`). The two share no code.
 
 **Test.** `test_the_jax_engine_counts_the_padding_and_the_checksums_that_it_sends`, and the engine's first test now demands equality. Of some 90 fuzzed programs on the oldest and the newest JAX, all with static control flow gave equal figures, but for two that send nothing (see below).
 

@@ -13,6 +13,6 @@ A receipt never overrides a sound log, since it counts only while the log is beh
 
 **Later.** [Copies of the log on every machine](../survival.md) replaced the receipts.
 
-**Test.** `test_a_commit_that_etcd_has_lost_is_still_exported_forked_and_resumed` and `test_every_commit_that_a_labs_etcd_has_lost_is_exported` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_a_commit_that_etcd_has_lost_is_still_exported_forked_and_resumed` and `test_every_commit_that_a_labs_etcd_has_lost_is_exported` in `tests/commits/test_losses.py`.
 
 **Cost.** One more small synced file on the leader for each commit, off the steps' path. It stays as long as the commit.

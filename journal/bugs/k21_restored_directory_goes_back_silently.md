@@ -11,6 +11,6 @@ A machine that does not share that cache cannot tell, and no fix is possible. Al
 
 **Later.** The warning [became a refusal](../restored-directories.md).
 
-**Test.** `test_a_directory_that_is_put_back_from_a_backup_goes_on_only_from_a_named_step` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_a_directory_that_is_put_back_from_a_backup_goes_on_only_from_a_named_step` in `tests/commits/test_losses.py`.
 
 **Cost.** One unsynced write of 60 bytes for each commit.

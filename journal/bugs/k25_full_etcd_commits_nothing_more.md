@@ -8,6 +8,6 @@
 
 **Fix.** It sets none, and a member that starts clears the alarm. A lab's own etcd has its operator's quota, which is not ours to change. The message says how to raise it.
 
-**Test.** `test_a_cluster_that_filled_an_earlier_releases_quota_takes_commits_again` in `tests/checkpoint/test_etcd.py`, with a quota of 1 MiB. No database of 8 GiB was tried.
+**Test.** `test_a_cluster_that_filled_an_earlier_releases_quota_takes_commits_again` in `tests/commits/test_etcd.py`, with a quota of 1 MiB. No database of 8 GiB was tried.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** obstore signs requests with the system's time, and takes no offset.
 
-**Fix.** After such a refusal the client reads the `Date` of the store's answer, and shifts obstore's own calls of `clock_gettime` (`cloud/clock.py`). Three designs lost on reading. A proxy that signs again opens a port, and a second client
+**Fix.** After such a refusal the client reads the `Date` of the store's answer, and shifts obstore's own calls of `clock_gettime` (`storage/cloud/clock.py`). Three designs lost on reading. A proxy that signs again opens a port, and a second client
 duplicates the first, and neither can get the credentials that obstore finds. Presigned URLs help only a clock that is behind. Azure's and Google's refusals are treated alike, but only MinIO's was tested.
 
 **Test.** `tests/cloud/test_wrong_clock.py`, and `clock-jump`, which must again be survived in a bucket.

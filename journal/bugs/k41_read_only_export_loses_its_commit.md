@@ -16,7 +16,7 @@ With the real `thin`, over 500 random starts each, an export that lasts 3, 10, 3
 So it acts as it would with no reader, and must delete the commit, since that is what `--keep` asks. Downloading all the shards first would only shorten the race, and needs room for the whole state.
 
 **Test.** `test_an_export_that_cannot_pin_and_outlasts_many_commits_finds_one_that_stays`,
-`test_a_reader_that_cannot_pin_its_commit_keeps_the_files_open` and `test_an_export_that_cannot_pin_the_latest_commit_takes_the_next`, in `tests/checkpoint/test_losses.py`.
+`test_a_reader_that_cannot_pin_its_commit_keeps_the_files_open` and `test_an_export_that_cannot_pin_the_latest_commit_takes_the_next`, in `tests/commits/test_losses.py`.
 `test_a_user_who_may_only_read_a_bucket_keeps_a_commit_while_reading_it` is expected to fail.
 
 **Cost.** A descriptor for each file.

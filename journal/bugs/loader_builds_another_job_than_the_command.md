@@ -7,7 +7,7 @@ The run exited with 0, and no token matched the step's constant. Before the batc
 of the job is the one that is traced.
 
 **Fix.** The program carries a sample of the command's `batch(0)` again, which each loader must reproduce but for rounding
-(runtime/input/data_sample.py). The commit log does not hold it.
+(runtime/loader/data_sample.py). The commit log does not hold it.
 
 **Test.** `test_a_loader_must_build_the_job_that_the_step_was_traced_from`.
 

@@ -5,7 +5,7 @@
 **Cause.** Printing the result raised.
 
 **Fix.** `train`, `agent`, `etcd`, `serve`, the coordinator and the agent write through streams that drop what cannot be written
-(`runtime/os/streams.py`).
+(`system/streams.py`).
 
 **Test.** `tests/runtime/test_output.py`: `test_output_that_cannot_be_written_does_not_change_the_exit_code`.
 

@@ -8,7 +8,7 @@
 
 **Failed attempts.** Each waited 2 s at most, unless a batch had been seen to change a global generator. That missed a PyTorch dataset, whose generators are put back. With that declared, it still missed a `batch` which restores them itself.
 
-**Fix.** They take turns with no limit (runtime/input/observing.py), under `open` too. Only once the run has ended do observers run beside a stuck batch, whose result nobody takes.
+**Fix.** They take turns with no limit (runtime/loader/observing.py), under `open` too. Only once the run has ended do observers run beside a stuck batch, whose result nobody takes.
 
 **Test.** `test_an_observer_never_draws_a_job_objects_random_numbers`, `test_a_brief_observer_never_runs_beside_a_batch`, `test_a_batch_that_restores_a_generator_is_safe_from_an_observer_that_draws_late`.
 

@@ -22,7 +22,7 @@ That is `commit()`, `close()`, a new function, a stop, a drain, a hand-over, a m
 
 Decay that leaves those as they were is found only by the next save. While the mesh lacks machines, a `commit()` with no new step returns without a check, since nobody holds the state.
 
-**Test.** tests/runtime/test_confirming.py, for a directory, a bucket, a local disk and another mesh, and tests/checkpoint/test_reserves.py.
+**Test.** tests/runtime/test_confirming.py, for a directory, a bucket, a local disk and another mesh, and tests/commits/test_reserves.py.
 
 **Cost.** A `commit()` with no new step takes 7 ms, and took 0.4 ms in 1bebcaf0. A step and a new commit take as long as before (two workers, three alternating runs).
 A stop whose storage hangs now waits two stall limits and exits with 1, even if its step is committed.

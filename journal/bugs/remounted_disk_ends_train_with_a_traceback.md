@@ -8,6 +8,6 @@
 
 **Fix.** That error is ignored, for pins too.
 
-**Test.** `test_a_lock_on_a_disk_that_has_been_remounted_is_given_up_quietly` in `tests/checkpoint/test_later_commands.py`.
+**Test.** `test_a_lock_on_a_disk_that_has_been_remounted_is_given_up_quietly` in `tests/commits/test_later_commands.py`.
 
 **Cost.** None.

@@ -4,7 +4,7 @@
 
 **Cause.** Each machine makes its own batch, and only a sample of `batch(0)` was ever compared.
 
-**Fix.** The sample is gone. Each loader hashes every batch (`runtime/input/hashing.py`), and the leader grants a step only once the
+**Fix.** The sample is gone. Each loader hashes every batch (`runtime/loader/hashing.py`), and the leader grants a step only once the
 hashes agree between machines and with the step's first time (`runtime/protocol/batch_hashes.py`). Plain arrays are hashed whole, so a stale
 row shows even if one machine alone trains on it. A difference commits the step before and aborts, and ends the run at the third try. The agent also
 remembers its own hashes, which covers a new leader and a replaced loader. A majority decides nothing, since it may be the stale side.

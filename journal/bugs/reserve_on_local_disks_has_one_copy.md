@@ -17,6 +17,6 @@ A working machine now hears of its heirs only once the commit is confirmed, so i
 
 Having the machine that misses a shard fetch the reserves was rejected. They may be of another mesh, so it would have to read every label on every machine.
 
-**Test.** `test_a_commit_that_was_mended_outlasts_the_loss_of_a_disk` in tests/runtime/test_confirming.py, with real agents. `test_a_reserve_gets_as_many_copies_as_the_shard_had` and the two tests after it in tests/checkpoint/test_copies.py.
+**Test.** `test_a_commit_that_was_mended_outlasts_the_loss_of_a_disk` in tests/runtime/test_confirming.py, with real agents. `test_a_reserve_gets_as_many_copies_as_the_shard_had` and the two tests after it in tests/commits/test_copies.py.
 
 **Cost.** On local disks, one listing of a folder for each confirmation, and for each kept commit when a generation begins or a machine leaves. No step waits for it.

@@ -30,6 +30,6 @@ The workers do check the base last thing before they leave, and stay if it is lo
 
 **Later.** On several machines the run now [needs that room, or `--survive 0`](../survival.md#what-is-refused).
 
-**Test.** `test_a_restart_with_no_room_for_reserves_waits_and_so_outlives_its_base` in tests/checkpoint/test_reserves.py.
+**Test.** `test_a_restart_with_no_room_for_reserves_waits_and_so_outlives_its_base` in tests/commits/test_reserves.py.
 
 **Cost.** None.

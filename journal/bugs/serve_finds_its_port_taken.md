@@ -9,6 +9,6 @@ at which `export` would not have looked.
 
 **Fix.** Without `--listen`, `serve` says that the port is in use, and waits up to 70 s for it.
 
-**Test.** `test_serve_waits_for_the_port_…` in tests/checkpoint/test_commands.py.
+**Test.** `test_serve_waits_for_the_port_…` in tests/commits/test_commands.py.
 
 **Cost.** A `serve` beside a running agent, or beside another `serve`, is refused 70 s later.

@@ -9,7 +9,7 @@ deny an entry, since those reads were not linearizable.
 **Fix.** An entry is absent only when a quorum of members say so in linearizable reads. `SECOND_OPINION_S` now only says when to
 ask the next member. If too few answer they get twice as long, and in the end the log is unavailable.
 
-**Test.** `test_slow_members_are_heard_about_an_entry_that_another_lacks` in `tests/checkpoint/test_etcd.py`. No test changes
+**Test.** `test_slow_members_are_heard_about_an_entry_that_another_lacks` in `tests/commits/test_etcd.py`. No test changes
 `SECOND_OPINION_S` any more.
 
 **Cost.** A command must reach two members of three, where one was enough. Each look at the log's end makes two linearizable reads

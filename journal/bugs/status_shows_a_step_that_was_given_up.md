@@ -8,6 +8,6 @@
 
 **Fix.** It leaves out the later steps of a run that has gone back and taken no step since.
 
-**Test.** `test_status_shows_no_step_that_was_given_up` in `tests/checkpoint/test_later_commands.py`.
+**Test.** `test_status_shows_no_step_that_was_given_up` in `tests/commits/test_later_commands.py`.
 
 **Cost.** None.

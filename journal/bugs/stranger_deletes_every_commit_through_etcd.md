@@ -11,7 +11,7 @@ an endpoint without TLS and a client certificate, unless the network is trusted.
 give `--trust-network`, rather than left to stall. The checker now runs etcd with a secret; its trap for a send to etcd had to
 learn that OpenSSL calls `write`.
 
-**Test.** `tests/checkpoint/test_etcd_security.py`, in which uid 65534 tries every kind of port with no TLS, no certificate and a
+**Test.** `tests/commits/test_etcd_security.py`, in which uid 65534 tries every kind of port with no TLS, no certificate and a
 certificate of its own. The other tests of etcd now use the secret too.
 
 **Cost.** The default has changed: existing clusters without TLS, and their runs, need `--trust-network`, and cannot be converted.

@@ -6,7 +6,7 @@
 
 **Cause.** Every device was the CPU, so no move copied.
 
-**Fix.** A storage remembers whether it is on an accelerator, and results inherit that (frontend/torch/placement.py). Copying at every `.cpu()` would have been wrong for a job that names no device.
+**Fix.** A storage remembers whether it is on an accelerator, and results inherit that (frontend/torch/state/placement.py). Copying at every `.cpu()` would have been wrong for a job that names no device.
 
 **Test.** `test_a_move_copies_just_if_it_changes_the_device`.
 

@@ -14,6 +14,6 @@ Noting the device's number was rejected. A disk that comes back under another nu
 
 An agent whose process died forgot the mount point, so its command now notes that and passes it on. A command that starts on a bare mount point is still a new machine with an empty disk, since nothing there tells it otherwise.
 
-**Test.** `test_a_local_disk_may_be_emptied_or_replaced_but_its_bare_mount_point_is_not_used` in tests/checkpoint/test_ownership.py.
+**Test.** `test_a_local_disk_may_be_emptied_or_replaced_but_its_bare_mount_point_is_not_used` in tests/commits/test_ownership.py.
 
 **Cost.** Two calls of `stat` for each write and each count, if the directory is not on the root file system.

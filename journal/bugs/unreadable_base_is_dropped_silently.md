@@ -8,6 +8,6 @@
 
 **Fix.** In a shared directory the read is tried again for three seconds. An error that outlasts those gives a `damaged` event.
 
-**Test.** `test_a_base_that_stays_unreadable_is_reported` in tests/checkpoint/test_reuse.py.
+**Test.** `test_a_base_that_stays_unreadable_is_reported` in tests/commits/test_reuse.py.
 
 **Cost.** Such a save takes three seconds longer.

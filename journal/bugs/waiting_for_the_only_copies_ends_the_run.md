@@ -8,6 +8,6 @@
 
 **Fix.** Such a fault is marked, writes a `waiting` event, and restarts that clock. The run still tries a generation every 5 s, since only a restore shows that a copy can be read.
 
-**Test.** `test_the_machines_with_a_shards_only_copies_are_waited_for_with_no_limit` in `tests/checkpoint/test_losses.py`.
+**Test.** `test_the_machines_with_a_shards_only_copies_are_waited_for_with_no_limit` in `tests/commits/test_losses.py`.
 
 **Cost.** The log grows by about two entries every 5 s of such a wait.

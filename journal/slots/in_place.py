@@ -17,9 +17,9 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
-from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.worker.slots import SlotWriter
 from meshcut.runtime.worker.snapshot import hash_blocks
+from meshcut.system.processes import MemoryFile
 
 ROWS, COLUMNS, ROUNDS = 9000, 4000, 12
 MAP_FIXED = 0x10

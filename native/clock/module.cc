@@ -1,4 +1,4 @@
-// Gives one library a corrected time of day. See cloud/clock.py.
+// Gives one library a corrected time of day. See storage/cloud/clock.py.
 
 #include <nanobind/nanobind.h>
 #include <time.h>

@@ -1,6 +1,6 @@
 // Makes Gloo, which takes no credentials, use only connections that have proved the job's secret.
 //
-// Four functions that jaxlib imports are rebound. The proof itself is in Python (backends/xla/gloo_client.py), and once
+// Four functions that jaxlib imports are rebound. The proof itself is in Python (backends/jax/gloo_client.py), and once
 // it is over Gloo has the TCP socket to itself.
 //
 //   listen       gives Gloo's port to Python, and leaves a Unix socket under its number, which Gloo goes on to poll

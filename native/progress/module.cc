@@ -1,4 +1,4 @@
-// The custom call through which a running module reports its status to the host (backends/xla/reports.py).
+// The custom call through which a running module reports its status to the host (backends/jax/reports.py).
 //
 // The call returns its operand in place, and copies it to a mailbox that the worker's control thread reads. On a GPU
 // the copy is queued on the module's stream, so it happens when the device gets there, and neither side waits.

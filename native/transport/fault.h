@@ -14,7 +14,7 @@
 namespace meshcut {
 
 // The reason why a generation ended. A queue throws it internally, but never to its caller. The kinds are those of
-// TransportFault in backends/cpu/transport/transport.py.
+// TransportFault in backends/native/transport/transport.py.
 struct Fault {
   std::string kind;
   std::string reason;

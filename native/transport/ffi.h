@@ -1,4 +1,4 @@
-// The XLA custom calls through which an executable runs its collectives. backends/cpu/transport/ops.py traces them.
+// The XLA custom calls through which an executable runs its collectives. backends/native/transport/ops.py traces them.
 #pragma once
 
 #include <map>

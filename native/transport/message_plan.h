@@ -1,5 +1,5 @@
 // A message plan is one device's part in a collective: in each round, what it sends to which peer and where it puts
-// what arrives. backends/cpu/transport/message_plan.py computes it, and has an example.
+// what arrives. backends/native/transport/message_plan.py computes it, and has an example.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The Python module meshcut._transport. Its only users are in backends/cpu/transport/, which documents the values that
+// The Python module meshcut._transport. Its only users are in backends/native/transport/, which documents the values that
 // cross this boundary.
 #include <fcntl.h>
 #include <nanobind/nanobind.h>

@@ -8,7 +8,7 @@ import time as _time
 
 import lazy_loader
 
-from meshcut.logs import show_logs_if_asked
+from meshcut.support.logs import show_logs_if_asked
 
 __version__ = "0.3.0"
 _IMPORTED_AT_NS = _time.time_ns()

@@ -15,21 +15,26 @@ from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.tokenizing import tokenize as tokenize
 from .api.training import train as train
-from .checkpoint import Etcd as Etcd
-from .combining import Max as Max
-from .combining import Mean as Mean
-from .combining import Min as Min
-from .combining import Sum as Sum
+from .commits import Etcd as Etcd
 from .errors import BadInput as BadInput
 from .errors import DoesNotFit as DoesNotFit
 from .errors import IgnoredAnnotation as IgnoredAnnotation
 from .errors import MeshcutError as MeshcutError
+from .hardware.target import Link as Link
+from .hardware.target import Target as Target
+from .hardware.target import Work as Work
+from .hardware.target import WorkKind as WorkKind
 from .ir import constrain as constrain
 from .job import Job as Job
 from .job.evaluation import Evaluation as Evaluation
-from .media import Histogram as Histogram
-from .media import Image as Image
-from .media import Text as Text
+from .job.weights import Weights as Weights
+from .metrics.combining import Max as Max
+from .metrics.combining import Mean as Mean
+from .metrics.combining import Min as Min
+from .metrics.combining import Sum as Sum
+from .metrics.media import Histogram as Histogram
+from .metrics.media import Image as Image
+from .metrics.media import Text as Text
 from .report.plan import Plan as Plan
 from .rules import Factor as Factor
 from .rules import Rule as Rule
@@ -38,11 +43,6 @@ from .rules import rule as rule
 from .runtime import Cluster as Cluster
 from .runtime import TrainResult as TrainResult
 from .sharding import ReduceOp as ReduceOp
-from .target import Link as Link
-from .target import Target as Target
-from .target import Work as Work
-from .target import WorkKind as WorkKind
-from .weights import Weights as Weights
 
 __version__: str
 

@@ -7,8 +7,8 @@ try:
 except ModuleNotFoundError as error:
     raise BadInput(f"meshcut.torch needs PyTorch: {error}. Install it with `pip install 'meshcut[torch]'`.") from None
 
-from meshcut.frontend.torch.batches import deliver
+from meshcut.frontend.torch.batches.delivery import deliver
 from meshcut.frontend.torch.job import job
-from meshcut.frontend.torch.registry import translation
+from meshcut.frontend.torch.symbolic.registry import translation
 
 __all__ = ["deliver", "job", "translation"]

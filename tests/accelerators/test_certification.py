@@ -19,7 +19,7 @@ from meshcut.backends.accelerator import compiler
 from meshcut.backends.xla_options import PINNED
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import DoesNotFit, MeshcutError
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.rules import products
 
 pytest.importorskip("jax_cuda12_plugin")

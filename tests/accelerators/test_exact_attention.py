@@ -6,9 +6,9 @@ The certified module calls no library's attention, so the same program, run on C
 import numpy as np
 import pytest
 
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.compiler import Options, compile_function
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from tests.fuzz.exactness.attentions import Attention
 from tests.fuzz.exactness.judge import judge
 

@@ -14,7 +14,7 @@ pytest.importorskip("libtpu")
 SCRIPT = """
 import sys, jax, jax.numpy as jnp, numpy as np, meshcut
 from meshcut.backends.accelerator import compiler, topology
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 
 compiler.prepare_child()
 devices = compiler.described_devices(topology.topology_arguments(TARGETS[sys.argv[1]], 16), 16)

@@ -7,7 +7,7 @@ import pytest
 
 import meshcut
 from meshcut.backends.accelerator import compiler
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.job import JobSpec, load_job
 
 pytest.importorskip("jax_cuda12_plugin")

@@ -8,7 +8,7 @@ from benchmarks.peer import hlo_traffic
 
 import meshcut
 from meshcut.backends.accelerator import compiler
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from tests.support.examples import EXAMPLES
 
 pytest.importorskip("jax_cuda12_plugin")

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from meshcut.backends.accelerator import compiler
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 
 pytest.importorskip("jax_cuda12_plugin")
 

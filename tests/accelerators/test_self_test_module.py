@@ -2,7 +2,7 @@
 
 from meshcut.backends.accelerator.compiler import compile_module
 from meshcut.backends.accelerator.self_test import FULL_SIZE_BYTES, self_test_module
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 
 
 def test_it_compiles_and_fits_in_the_room_that_it_asks_for():

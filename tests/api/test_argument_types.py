@@ -10,12 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 import meshcut
-from meshcut import checkpoint
-from meshcut.checkpoint.log import entries
+from meshcut import commits
+from meshcut.commits.log import entries
 from meshcut.data import Examples, Rows, TokenFiles
 from meshcut.runtime import Cluster, Training
 from meshcut.runtime.protocol.policy import Policy
-from tests.checkpoint.support import small_schema, start_run
+from tests.commits.support import small_schema, start_run
 
 
 def test_whole_floats_and_numpys_numbers_train_and_resume(tmp_path):
@@ -66,7 +66,7 @@ def test_an_entry_that_could_not_be_read_is_never_written(tmp_path):
     with pytest.raises(ValueError, match="not written"):
         log.record_end(2.0)
     log.record_end("stopped")
-    assert checkpoint.open_log(tmp_path).run == log.run
+    assert commits.open_log(tmp_path).run == log.run
 
 
 @pytest.mark.parametrize(
@@ -92,12 +92,12 @@ def test_a_record_that_could_not_be_read_is_never_written(tmp_path):
     log = start_run(tmp_path, small_schema())
     good = log.run
     with pytest.raises(meshcut.BadInput, match="Expected `str`"):
-        log.record_run(replace(good, invocation=checkpoint.Invocation({}, {"lr": 0.1}, "")))
-    assert checkpoint.open_log(tmp_path).run == good
+        log.record_run(replace(good, invocation=commits.Invocation({}, {"lr": 0.1}, "")))
+    assert commits.open_log(tmp_path).run == good
 
 
 def test_such_a_record_of_an_earlier_release_is_read(tmp_path):
-    given = checkpoint.Invocation({"commit_every": 1e3, "audit": 0.5}, {"lr": 0.1}, "", cap_bytes=32e9)
+    given = commits.Invocation({"commit_every": 1e3, "audit": 0.5}, {"lr": 0.1}, "", cap_bytes=32e9)
     stored = replace(start_run(tmp_path, small_schema()).run, invocation=given, plan_flags={"stages": 1.0})
     run = entries.decode_run(zlib.compress(msgspec.msgpack.encode(stored)), stored_format=2)
     assert (run.invocation.settings, run.invocation.cap_bytes) == ({"lr": "0.1"}, 32 * 10**9)

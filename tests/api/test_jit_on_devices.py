@@ -240,7 +240,7 @@ def test_a_memory_cap_is_met_by_rewriting_or_the_function_is_refused():
 
 ONE_CAPPED_CALL = """
 import jax, numpy as np, meshcut
-from meshcut.runtime.os.processes import memory_bytes
+from meshcut.system.processes import memory_bytes
 
 attention = jax.grad(lambda x: (jax.nn.softmax(x @ x.mT) @ x).sum())
 function = meshcut.jit(attention, jax.sharding.Mesh(np.array(jax.devices()[:1]), ("data",)), memory="200MB")

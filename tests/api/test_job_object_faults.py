@@ -13,9 +13,9 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.data import Examples, Schedule
-from meshcut.runtime.input import errands
+from meshcut.runtime.loader import errands
 
 pytestmark = pytest.mark.processes
 
@@ -52,7 +52,7 @@ def test_a_cache_that_an_error_has_left_half_filled_is_not_trained_on(tmp_path):
 
     with pytest.raises(meshcut.MeshcutError, match=r"batch\(10\)(.|\n)*Build it anew"):
         meshcut.train(build(OSError("once")), steps=12, run_dir=tmp_path)
-    assert checkpoint.open_log(tmp_path).latest.step == 10
+    assert commits.open_log(tmp_path).latest.step == 10
     assert meshcut.train(build(), steps=12, run_dir=tmp_path).metrics["total"] == 24
 
 
@@ -76,7 +76,7 @@ def test_a_stuck_batch_holds_back_no_stop_and_is_not_trained_from_in_silence(tmp
     def batch(n):
         tries.append(n)
         if n == 3 and tries.count(3) == 1:
-            while not (latest := checkpoint.open_log(tmp_path).latest) or latest.step < 3:
+            while not (latest := commits.open_log(tmp_path).latest) or latest.step < 3:
                 time.sleep(0.1)
             os.kill(os.getpid(), signal.SIGTERM)
             time.sleep(120)

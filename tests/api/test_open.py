@@ -16,7 +16,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.checkpoint.locks import is_live
+from meshcut.commits.locks import is_live
 from meshcut.runtime import read_events
 from tests.runtime.commands import JOB, eventually, is_gone
 

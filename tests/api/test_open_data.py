@@ -10,7 +10,7 @@ import pytest
 import meshcut
 from meshcut.data import Examples
 from meshcut.rpc import frames
-from meshcut.runtime.input import remote_job
+from meshcut.runtime.loader import remote_job
 from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes

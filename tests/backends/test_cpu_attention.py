@@ -6,7 +6,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from meshcut.backends.cpu import attention
+from meshcut.backends.native import attention
 from meshcut.rules.attention import blockwise
 from meshcut.rules.attention.operation import Form
 from tests.support import one_device

@@ -11,7 +11,7 @@ import pytest
 from jax import lax
 from jax.extend.random import threefry2x32_p
 
-from meshcut.backends.cpu import determinism, kernels
+from meshcut.backends.native import determinism, kernels
 from tests.support import one_device
 
 SIZES = (1, 1, 2, 3, 5, 7, 16, 17, 32, 48, 65)

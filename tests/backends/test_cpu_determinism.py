@@ -6,8 +6,8 @@ import jax
 import jax.numpy as jnp
 import pytest
 
-from meshcut.backends.cpu import determinism
 from meshcut.backends.executable import Executable
+from meshcut.backends.native import determinism
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import BadInput
 from tests.support import one_device
@@ -96,7 +96,9 @@ def test_code_is_held_to_the_pinned_instruction_set(tmp_path):
 
 
 def test_the_environment_is_known_without_importing_jax():
-    script = "import sys, meshcut.backends.cpu.determinism as n; n.worker_environment(); sys.exit('jax' in sys.modules)"
+    script = (
+        "import sys, meshcut.backends.native.determinism as n; n.worker_environment(); sys.exit('jax' in sys.modules)"
+    )
     subprocess.run([sys.executable, "-c", script], env=os.environ, check=True)
 
 

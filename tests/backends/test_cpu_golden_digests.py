@@ -12,8 +12,8 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.backends.cpu import attention, determinism
 from meshcut.backends.kernels_version import KERNELS_VERSION
+from meshcut.backends.native import attention, determinism
 from meshcut.rules.attention.operation import Form
 from tests.support import one_device
 

@@ -7,15 +7,15 @@ import numpy as np
 import pytest
 
 from meshcut import _kernels
-from meshcut.backends.cpu import determinism
-from meshcut.backends.cpu.backend import CpuBackend
-from meshcut.backends.cpu.runner import Runner
-from meshcut.backends.cpu.transport.transport import Aborted
 from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import DeviceFunction
+from meshcut.backends.native import determinism
+from meshcut.backends.native.backend import CpuBackend
+from meshcut.backends.native.runner import Runner
+from meshcut.backends.native.transport.transport import Aborted
 from meshcut.errors import BadInput
+from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh, Sharding, Transfer
-from meshcut.target import Target
 from tests.support import one_device
 from tests.support.measured_worker import measure
 from tests.support.ranks import Ranks

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.backends.cpu import sorting
+from meshcut.backends.native import sorting
 from tests.support import one_device
 
 

@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 from meshcut import _kernels
-from meshcut.backends.cpu import device
-from meshcut.backends.cpu.transport.transport import Transport
+from meshcut.backends.native import device
+from meshcut.backends.native.transport.transport import Transport
 from tests.support import one_device
 
 ENOUGH_TASKS = 300

@@ -11,10 +11,10 @@ import pytest
 from meshcut import _progress, jax_compat
 from meshcut.backends.accelerator import cuda, drivers
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
-from meshcut.backends.xla.coordination import Group
-from meshcut.backends.xla.monitors.long_operations import ASK_AFTER_S, LongOperations
+from meshcut.backends.jax.coordination import Group
+from meshcut.backends.jax.monitors.long_operations import ASK_AFTER_S, LongOperations
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.sharding import Mesh
 from tests.runtime.commands import eventually
 

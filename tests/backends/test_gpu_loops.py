@@ -10,13 +10,13 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.backends import blocks
-from meshcut.backends.xla import axes, tiled
-from meshcut.backends.xla.primitives import CheckedPrimitives
-from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
-from meshcut.hardware import TARGETS
+from meshcut.backends.jax import axes, tiled
+from meshcut.backends.jax.primitives import CheckedPrimitives
+from meshcut.backends.jax.virtual import VirtualMesh, poison_padding
+from meshcut.hardware.catalogue import TARGETS
+from meshcut.hardware.target import Link
 from meshcut.jax_compat import abstract_mesh
 from meshcut.spmd import PipelinedScan, overlap
-from meshcut.target import Link
 from tests.support.partitioned import QUICK_COMPILE, assert_all_close, planned_program, problem_of, run_on_one_device
 
 MESH = {"data": 2, "model": 3}

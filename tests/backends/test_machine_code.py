@@ -11,7 +11,7 @@ import pytest
 
 from meshcut.backends.accelerator import machine_code
 from meshcut.backends.accelerator.machine_code import Member, Module, load_modules
-from meshcut.backends.xla.coordination import join_group
+from meshcut.backends.jax.coordination import join_group
 from meshcut.jax_compat import jaxlib_core
 
 SLOTS = 2

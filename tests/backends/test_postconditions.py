@@ -8,8 +8,8 @@ from jax import lax
 
 from meshcut.backends import mlir
 from meshcut.backends.assumptions import BrokenAssumption
-from meshcut.backends.cpu import determinism, extensions
-from meshcut.backends.cpu.hlo import ordering
+from meshcut.backends.native import determinism, extensions
+from meshcut.backends.native.hlo import ordering
 from meshcut.errors import MeshcutError
 from tests.support import one_device
 

@@ -7,10 +7,10 @@ import pytest
 from jax import lax
 
 from meshcut.backends.emit import emit
+from meshcut.backends.jax import axes
+from meshcut.backends.jax.build import collectives_for
 from meshcut.backends.repeats import Repeats
-from meshcut.backends.xla import axes
-from meshcut.backends.xla.build import collectives_for
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.spmd import Compute
 from tests.support.partitioned import QUICK_COMPILE, planned_program, problem_of
 

@@ -8,7 +8,7 @@ from tests.runtime.commands import train
 
 BLOCKER = """
 import sys
-sys.modules.update(dict.fromkeys(["meshcut._kernels", "meshcut._transport", "meshcut.backends.cpu"]))
+sys.modules.update(dict.fromkeys(["meshcut._kernels", "meshcut._transport", "meshcut.backends.native"]))
 """
 
 pytestmark = pytest.mark.processes

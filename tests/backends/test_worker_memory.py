@@ -271,8 +271,8 @@ def test_the_bound_of_jit_on_workers_holds_by_the_kernels_count():
 GATHERS_ON_509_DEVICES = """
 import msgspec
 from meshcut.backends.executable import Bucket, Move
-from meshcut.backends.cpu.transport.transport import Transport
-from meshcut.runtime.os.processes import memory_bytes
+from meshcut.backends.native.transport.transport import Transport
+from meshcut.system.processes import memory_bytes
 from meshcut.backends.interface import HeldBytes
 from meshcut.sharding import Mesh, Sharding, Transfer
 from tests.support.one_device import BACKEND, TARGET, compile_local

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.backends.xla import axes
-from meshcut.backends.xla.primitives import CheckedPrimitives, Primitives
-from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.backends.jax import axes
+from meshcut.backends.jax.primitives import CheckedPrimitives, Primitives
+from meshcut.backends.jax.transfers import ShardMapCollectives
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer, Window
 from tests.support.transfers import check_on_jax
 

@@ -14,11 +14,11 @@ from meshcut.backends.emit import emit
 from meshcut.backends.executable import Leaf
 from meshcut.backends.host.platform import HostPlatform
 from meshcut.backends.interface import DeviceFunction
-from meshcut.backends.xla import axes, build
-from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.backends.jax import axes, build
+from meshcut.backends.jax.transfers import ShardMapCollectives
+from meshcut.hardware.target import Target
 from meshcut.ir import constrain
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer, Window, num_shards
-from meshcut.target import Target
 from tests.support.partitioned import planned_program, problem_of
 from tests.support.transfers import all_shardings, check_on_jax
 

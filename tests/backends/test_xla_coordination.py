@@ -11,7 +11,7 @@ from tests.runtime.commands import eventually, is_gone
 RANK_0 = """
 import os, socket, sys
 from concurrent.futures import ThreadPoolExecutor
-from meshcut.backends.xla import coordination as c
+from meshcut.backends.jax import coordination as c
 from meshcut.rpc import Address
 
 size, key, port = c.MOST_SERVED_IN_WORKER + 1, os.urandom(32), socket.create_server(("127.0.0.1", 0))

@@ -5,7 +5,7 @@ import numpy as np
 from jax.sharding import PartitionSpec as P
 
 from meshcut.compiler import Options, compile_function
-from meshcut.target import Target
+from meshcut.hardware.target import Target
 
 
 def test_all_that_a_device_sends_leaves_a_machine_of_one_device():

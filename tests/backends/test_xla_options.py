@@ -15,9 +15,9 @@ from meshcut.backends.accelerator import compiler, loaded, machine_code
 from meshcut.backends.child_compiler import Compiler, CompilerDied, Reply
 from meshcut.cli.options import parse_xla_options
 from meshcut.compiler import Options, compile_function
-from meshcut.hardware import TARGETS
-from meshcut.target import GROUP_BYTES
-from meshcut.units import parse_cap
+from meshcut.hardware.catalogue import TARGETS
+from meshcut.hardware.target import GROUP_BYTES
+from meshcut.support.units import parse_cap
 
 
 @pytest.fixture

@@ -4,9 +4,9 @@ import jax
 import jax.numpy as jnp
 import pytest
 
-from meshcut.backends.xla import axes
-from meshcut.backends.xla.transfers import ShardMapCollectives
-from meshcut.backends.xla.virtual import virtual_devices
+from meshcut.backends.jax import axes
+from meshcut.backends.jax.transfers import ShardMapCollectives
+from meshcut.backends.jax.virtual import virtual_devices
 from meshcut.sharding import Mesh, Sharding, Transfer
 
 MESH = Mesh.of({"x": 2})

@@ -15,17 +15,17 @@ from meshcut.backends import mlir
 from meshcut.backends.accelerator import compiler
 from meshcut.backends.emit import emit
 from meshcut.backends.host.platform import HostPlatform
-from meshcut.backends.xla import axes, build
-from meshcut.backends.xla.build import collectives_for
-from meshcut.backends.xla.monitors.status import REPORT_CALL, Status
-from meshcut.backends.xla.reports import Reports
-from meshcut.backends.xla.tiled import TiledCollectives
+from meshcut.backends.jax import axes, build
+from meshcut.backends.jax.build import collectives_for
+from meshcut.backends.jax.monitors.status import REPORT_CALL, Status
+from meshcut.backends.jax.reports import Reports
+from meshcut.backends.jax.tiled import TiledCollectives
 from meshcut.compiler import Options, compile_function
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
+from meshcut.hardware.target import Target
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer
 from meshcut.spmd import Compute, PipelinedScan
 from meshcut.spmd.program import needs_agreement
-from meshcut.target import Target
 from tests.support.transfers import assert_delivered, draw_terms, source_blocks
 
 H100 = TARGETS["h100"]

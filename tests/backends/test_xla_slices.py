@@ -8,8 +8,8 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.backends import mlir
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.backends.lowering import keep_nested_slices_apart
-from meshcut.backends.xla.virtual import VirtualMesh
 from meshcut.compiler import Options, compile_function
 from meshcut.runtime import LocalPool
 

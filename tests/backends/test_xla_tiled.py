@@ -11,10 +11,10 @@ import pytest
 
 from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
-from meshcut.backends.xla import axes, renumbering
-from meshcut.backends.xla.tiled import TiledCollectives
-from meshcut.backends.xla.traffic import sent_bytes
-from meshcut.hardware import TARGETS
+from meshcut.backends.jax import axes, renumbering
+from meshcut.backends.jax.tiled import TiledCollectives
+from meshcut.backends.jax.traffic import sent_bytes
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, Transfer
 from tests.support.partitioned import QUICK_COMPILE
 from tests.support.transfers import all_shardings, assert_delivered, draw_terms, source_blocks

@@ -9,9 +9,9 @@ import time
 import pytest
 
 import meshcut
-from meshcut.permissions import write_own_file
+from meshcut.data.tokens.documents import read_chunks
 from meshcut.runtime import Training
-from meshcut.tokens.documents import read_chunks
+from meshcut.storage.permissions import write_own_file
 from tests.runtime.commands import train
 
 

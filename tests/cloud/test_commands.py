@@ -8,8 +8,8 @@ import pytest
 from safetensors.numpy import load_file
 
 from checker.lab.bucket import KEY_ID, SECRET_KEY
-from meshcut.cloud.bucket import Bucket
-from tests.checkpoint.support import meshcut
+from meshcut.storage.cloud.bucket import Bucket
+from tests.commits.support import meshcut
 from tests.runtime import frozen_job
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
 from tests.runtime.conftest import hurry, slowly, undisturbed  # noqa: F401

@@ -10,12 +10,13 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut import checkpoint
-from meshcut.cloud.bucket import Bucket
+from meshcut import commits
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
-from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
-from tests.checkpoint.support import save_step, small_schema, start_run
+from meshcut.job.model_folder import FolderArray, ModelFolder, WeightsFile
+from meshcut.storage.cloud.bucket import Bucket
+from meshcut.weights.loading import reopen_weights
+from tests.commits.support import save_step, small_schema, start_run
 from tests.support.token_files import write_dolma, write_llmc, write_megatron
 from tests.weights.support import assert_same, first_state, holding, saved, start_of, values
 
@@ -35,7 +36,7 @@ def upload(folder, url):
 
 @pytest.fixture
 def run(bucket):
-    storage = checkpoint.storage_of(url := f"{bucket}/run")
+    storage = commits.storage_of(url := f"{bucket}/run")
     array = FolderArray(leaf="params/w", leaf_shape=(9, 7), box=((0, 9), (0, 7)), shape=(9, 7), dtype="float32")
     weights = {"model.safetensors": WeightsFile({"w": array}, False)}
     folder = ModelFolder(weights=weights, files={"config.json": b"{}"})
@@ -58,7 +59,7 @@ def test_orbax_reads_what_was_exported_to_a_bucket(run, bucket, tmp_path):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_bytes(data)
     job = holding(lambda _: {"params": {"w": jnp.zeros((9, 7))}})
-    with checkpoint.read_saved(run) as reader:
+    with commits.read_saved(run) as reader:
         assert first_state(job, tmp_path)["params/w"].tobytes() == reader.read_whole("params/w").tobytes()
 
 
@@ -99,7 +100,7 @@ def test_weights_that_are_missing_or_have_been_replaced_are_refused(bucket, tmp_
     upload(saved(tmp_path / "w.safetensors", WEIGHTS).parent, bucket)
     described = start_of(JOB, bucket).choice.describe(())
     upload(saved(tmp_path / "w.safetensors", WEIGHTS | {"b": values(3, seed=1)}).parent, bucket)
-    with pytest.raises(BadInput, match="other values"), checkpoint.reopen_weights(described, checkpoint.Disk()):
+    with pytest.raises(BadInput, match="other values"), reopen_weights(described, commits.Disk()):
         pass
 
 

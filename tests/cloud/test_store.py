@@ -13,30 +13,30 @@ import numpy as np
 import pytest
 
 from checker.lab.bucket import KEY_ID
-from meshcut import checkpoint
-from meshcut.checkpoint.storages import leases
-from meshcut.cloud import bucket as buckets
-from meshcut.cloud.bucket import Bucket, Patience
-from meshcut.cloud.client import Outage
-from meshcut.doctor.machine import examine_bucket
+from meshcut import commits
+from meshcut.commits.storages import leases
+from meshcut.diagnose.doctor.machine import examine_bucket
 from meshcut.errors import BadInput
 from meshcut.runtime import read_events
+from meshcut.runtime.history import bucket_history
+from meshcut.runtime.history.bucket_history import BucketHistory
+from meshcut.runtime.history.events import encode_event
+from meshcut.runtime.history.summary import Summary
 from meshcut.runtime.os.disk_watch import DiskTimer
 from meshcut.runtime.protocol.coordinator.pacing import BucketInterval
-from meshcut.runtime.telemetry import bucket_history
-from meshcut.runtime.telemetry.bucket_history import BucketHistory
-from meshcut.runtime.telemetry.events import encode_event
-from meshcut.runtime.telemetry.summary import Summary
 from meshcut.sharding import Mesh
-from meshcut.storage import bucket_url
-from tests.checkpoint.support import assert_holds_step, blocks_of, leaf, save_step, small_schema, start_run, state_at
+from meshcut.storage.cloud import bucket as buckets
+from meshcut.storage.cloud.bucket import Bucket, Patience
+from meshcut.storage.cloud.client import Outage
+from meshcut.storage.kinds import bucket_url
+from tests.commits.support import assert_holds_step, blocks_of, leaf, save_step, small_schema, start_run, state_at
 from tests.runtime.commands import eventually
 
 
 @pytest.fixture(autouse=True)
 def brief_retries(monkeypatch):
     """obstore then soon gives up on a request, and leaves it to Meshcut's own code."""
-    monkeypatch.setattr("meshcut.cloud.client.RETRIES", 0)
+    monkeypatch.setattr("meshcut.storage.cloud.client.RETRIES", 0)
 
 
 def failing(proxy, fault, pattern):
@@ -97,13 +97,13 @@ def test_an_upload_whose_content_fails_leaves_the_old_object(bucket):
 
 
 def test_a_replaced_leader_cannot_commit(bucket):
-    old, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    old, shards = start_run(bucket, small_schema()), commits.storage_of(bucket).shards()
     save_step(old, shards, 1)
-    (new := checkpoint.open_log(bucket)).begin_generation("new")
-    with pytest.raises(checkpoint.Fenced):
+    (new := commits.open_log(bucket)).begin_generation("new")
+    with pytest.raises(commits.Fenced):
         save_step(old, shards, 2)
     save_step(new, shards, 3)
-    assert [commit.step for commit in checkpoint.open_log(bucket).commits] == [1, 3]
+    assert [commit.step for commit in commits.open_log(bucket).commits] == [1, 3]
     save_step(new, shards, 4)
     assert [save.step for save in shards.saves()] == [3, 4]
 
@@ -111,8 +111,8 @@ def test_a_replaced_leader_cannot_commit(bucket):
 @pytest.mark.parametrize("fault", ["lose", "down", "throttle"])
 def test_a_commit_is_made_once_although_each_write_fails_at_first(bucket, proxy, fault):
     mesh = Mesh.of({"x": 2})  # One rank's block is padded, so that it must be copied, and each takes two parts.
-    schema = checkpoint.Schema.of(mesh, [leaf(mesh, "w", (1100, 4001), "float32", None, "x")])
-    log, shards, seen = start_run(bucket, schema), checkpoint.storage_of(bucket).shards(), set()
+    schema = commits.Schema.of(mesh, [leaf(mesh, "w", (1100, 4001), "float32", None, "x")])
+    log, shards, seen = start_run(bucket, schema), commits.storage_of(bucket).shards(), set()
 
     def first_time(method, path):
         kind = method, path.partition("uploadId=")[0]
@@ -120,15 +120,15 @@ def test_a_commit_is_made_once_although_each_write_fails_at_first(bucket, proxy,
 
     shards.owner, length, proxy.fault = log.identity, log.extent.length, first_time
     save_step(log, shards, 1)
-    assert checkpoint.open_log(bucket).extent.length == length + 1
+    assert commits.open_log(bucket).extent.length == length + 1
     for rank in range(2):
         shards.restore(log.checkpoint(), schema, rank, [block := np.zeros(schema.leaves[0].block_shape, "f4")])
         assert block.tobytes() == blocks_of(schema, state_at(schema, 1), rank)[0].tobytes()
 
 
 def test_a_save_waits_for_an_outage_and_counts_as_stuck_meanwhile(bucket, proxy):
-    timer, schema = DiskTimer(checkpoint.Disk()), small_schema()
-    log, shards = start_run(bucket, schema), checkpoint.storage_of(bucket).shards(timer.disk)
+    timer, schema = DiskTimer(commits.Disk()), small_schema()
+    log, shards = start_run(bucket, schema), commits.storage_of(bucket).shards(timer.disk)
     proxy.fail("down")
     with ThreadPoolExecutor(1) as pool:
         saving = pool.submit(save_step, log, shards, 1)
@@ -138,42 +138,42 @@ def test_a_save_waits_for_an_outage_and_counts_as_stuck_meanwhile(bucket, proxy)
 
 
 def test_damage_is_named(bucket):
-    save_step(start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards(), 1)
+    save_step(start_run(bucket, small_schema()), commits.storage_of(bucket).shards(), 1)
     store = Bucket(bucket)
     name = max(name for name in store.walk() if name.endswith(".safetensors"))
     store.write(name, store.get(name)[0][:-1] + b"?")
-    with pytest.raises(checkpoint.Damaged, match=f"{bucket}/{name}"), checkpoint.read_saved(bucket) as reader:
+    with pytest.raises(commits.Damaged, match=f"{bucket}/{name}"), commits.read_saved(bucket) as reader:
         reader.verify()
     store.delete(max(name for name in store.walk() if name.startswith("log/")))
-    with pytest.raises(checkpoint.Damaged, match="is missing"):
-        checkpoint.open_log(bucket)
+    with pytest.raises(commits.Damaged, match="is missing"):
+        commits.open_log(bucket)
 
 
 def test_nothing_is_saved_under_another_runs_url(bucket):
-    ours, shards = start_run(f"{bucket}/a", small_schema()), checkpoint.storage_of(f"{bucket}/ab").shards()
+    ours, shards = start_run(f"{bucket}/a", small_schema()), commits.storage_of(f"{bucket}/ab").shards()
     start_run(f"{bucket}/ab", small_schema())
     shards.owner = ours.identity
-    with pytest.raises(checkpoint.SaveFailed, match="another run"):
+    with pytest.raises(commits.SaveFailed, match="another run"):
         save_step(ours, shards, 1)
     assert not shards.store.names()
 
 
 def test_a_request_that_was_sent_for_an_earlier_run_at_the_url_does_no_harm(bucket):
     """Its check of ownership has passed, as if the process had been paused just after that."""
-    old, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    old, shards = start_run(bucket, small_schema()), commits.storage_of(bucket).shards()
     save_step(old, shards, 1)
     late = old.latest.save
     for folder in "log", "shards":
         Bucket(bucket).delete_folder(folder)
-    save_step(start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards(), 1)
+    save_step(start_run(bucket, small_schema()), commits.storage_of(bucket).shards(), 1)
     for request in (lambda: shards.put(late, 0, [b"late"]), lambda: shards.discard(late)):
         request()
-        with checkpoint.read_saved(bucket) as reader:
+        with commits.read_saved(bucket) as reader:
             assert_holds_step(reader)
 
 
 def test_a_save_that_outlasts_an_outage_leaves_alone_a_run_that_has_taken_its_url(bucket, proxy):
-    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    log, shards = start_run(bucket, small_schema()), commits.storage_of(bucket).shards()
 
     def start_afresh(method, path):
         if method != "PUT" or not path.endswith(".safetensors"):
@@ -182,24 +182,24 @@ def test_a_save_that_outlasts_an_outage_leaves_alone_a_run_that_has_taken_its_ur
         for folder in "log", "shards":
             Bucket(bucket).delete_folder(folder)
         mesh = Mesh.of({"x": 1})
-        other = start_run(bucket, checkpoint.Schema.of(mesh, [leaf(mesh, "other", (5,), "float32")]))
-        save_step(other, checkpoint.storage_of(bucket).shards(), 1)
+        other = start_run(bucket, commits.Schema.of(mesh, [leaf(mesh, "other", (5,), "float32")]))
+        save_step(other, commits.storage_of(bucket).shards(), 1)
         return "down"
 
     shards.owner, proxy.fault = log.identity, start_afresh
-    with pytest.raises(checkpoint.SaveFailed, match="another run"):
+    with pytest.raises(commits.SaveFailed, match="another run"):
         save_step(log, shards, 1)
-    with checkpoint.read_saved(bucket) as reader:
+    with commits.read_saved(bucket) as reader:
         assert_holds_step(reader)
 
 
 @pytest.mark.parametrize("throttled_writes", [0, 2])
 def test_a_commit_is_not_collected_while_it_is_read(bucket, proxy, throttled_writes):
-    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    log, shards = start_run(bucket, small_schema()), commits.storage_of(bucket).shards()
     save_step(log, shards, 1)
     waits_s = [Patience().seconds / 2] * throttled_writes
     proxy.fault = lambda method, _: (time.sleep(waits_s.pop()) or "throttle") if method == "PUT" and waits_s else None
-    with checkpoint.read_saved(bucket) as reader:
+    with commits.read_saved(bucket) as reader:
         save_step(log, shards, 2, keep=1)
         assert_holds_step(reader)
     save_step(log, shards, 3, keep=1)
@@ -207,9 +207,9 @@ def test_a_commit_is_not_collected_while_it_is_read(bucket, proxy, throttled_wri
 
 
 def test_a_user_who_may_only_read_can_open_a_commit_and_cannot_train(bucket, proxy):
-    save_step(start_run(bucket, small_schema()), (storage := checkpoint.storage_of(bucket)).shards(), 1)
+    save_step(start_run(bucket, small_schema()), (storage := commits.storage_of(bucket)).shards(), 1)
     proxy.fault = lambda method, _: None if method in ("GET", "HEAD") else "read only"
-    with checkpoint.read_saved(bucket) as reader:
+    with commits.read_saved(bucket) as reader:
         assert_holds_step(reader)
     with pytest.raises(BadInput, match="403 AccessDenied") as refusal, storage.lock(shared=False):
         pass
@@ -217,22 +217,22 @@ def test_a_user_who_may_only_read_can_open_a_commit_and_cannot_train(bucket, pro
 
 
 def test_a_directory_that_is_copied_to_a_bucket_opens_there(bucket, tmp_path):
-    save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 1)
+    save_step(start_run(tmp_path, small_schema()), commits.Shards(tmp_path), 1)
     for path in filter(Path.is_file, tmp_path.rglob("*")):
         Bucket(bucket).write(str(path.relative_to(tmp_path)), path.read_bytes())
-    with checkpoint.read_saved(bucket) as reader:
+    with commits.read_saved(bucket) as reader:
         assert_holds_step(reader)
 
 
 def test_a_run_is_in_use_just_while_its_lease_is_renewed(bucket, monkeypatch):
     monkeypatch.setattr(leases, "RENEW_EVERY_S", 0.5)
-    storage = checkpoint.storage_of(bucket)
+    storage = commits.storage_of(bucket)
     for first, second in itertools.product((False, True), repeat=2):
         refusal = contextlib.nullcontext() if first and second else pytest.raises(BadInput, match="is in use")
         with storage.lock(first), refusal, storage.lock(second):
             assert storage.is_live()
     assert not Bucket(bucket).walk()
-    killed = f"import os, meshcut.checkpoint as c\nwith c.storage_of({bucket!r}).lock(False): os._exit(0)"
+    killed = f"import os, meshcut.commits as c\nwith c.storage_of({bucket!r}).lock(False): os._exit(0)"
     subprocess.run([sys.executable, "-c", killed], check=True)
     monkeypatch.setattr(leases, "WATCH_S", 1000)
     assert Bucket(bucket).walk() and not storage.is_live()
@@ -248,7 +248,7 @@ def test_a_store_that_creates_twice_is_refused(bucket, proxy):
     assert examine_bucket(bucket).verdict == "ok"
     proxy.fail("ignore conditions")
     assert examine_bucket(bucket).verdict == "failed"
-    with pytest.raises(BadInput, match="created twice"), checkpoint.storage_of(bucket).lock(shared=False):
+    with pytest.raises(BadInput, match="created twice"), commits.storage_of(bucket).lock(shared=False):
         pass
     assert not Bucket(bucket).walk()
 
@@ -265,16 +265,16 @@ def test_no_error_quotes_credentials(proxy, scheme, monkeypatch):
     for fault, words in ("throttle", "503 SlowDown"), ("read only", "403 AccessDenied"), ("down", "does not answer"):
         proxy.fail(fault)
         with pytest.raises(BadInput, match=words) as refusal:
-            checkpoint.storage_of(f"{scheme}://lab/run").check(is_rehearsal=False)
+            commits.storage_of(f"{scheme}://lab/run").check(is_rehearsal=False)
         assert "dummy" not in str(refusal.value)
 
 
 def test_a_missing_bucket_and_a_wrong_key_are_refused_at_once(proxy, monkeypatch):
     with pytest.raises(BadInput, match="NoSuchBucket"):
-        checkpoint.storage_of("s3://missing/run").check(is_rehearsal=False)
+        commits.storage_of("s3://missing/run").check(is_rehearsal=False)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(BadInput, match=r"SignatureDoesNotMatch.*AWS_SECRET_ACCESS_KEY"):
-        checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
+        commits.storage_of("s3://lab/run").check(is_rehearsal=False)
     assert len(proxy.requests) == 2
 
 
@@ -285,7 +285,7 @@ def test_a_missing_bucket_and_a_wrong_key_are_refused_at_once(proxy, monkeypatch
 def test_a_malformed_variable_is_named_and_not_quoted(name, value, monkeypatch):
     monkeypatch.setenv(name, value)
     with pytest.raises(BadInput, match=f"{name} must be") as refusal:
-        checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
+        commits.storage_of("s3://lab/run").check(is_rehearsal=False)
     assert value.strip() not in str(refusal.value)
 
 
@@ -320,7 +320,7 @@ def test_the_default_interval_keeps_saves_under_one_percent(cost_s):
 def test_an_endpoint_at_which_the_client_panics_is_bad_input(port, monkeypatch):
     monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{port}")
     with pytest.raises(BadInput, match=r"cannot form a request.*AWS_ENDPOINT_URL"):
-        checkpoint.storage_of("s3://lab/run").check(is_rehearsal=False)
+        commits.storage_of("s3://lab/run").check(is_rehearsal=False)
 
 
 @pytest.mark.parametrize(
@@ -340,24 +340,24 @@ def test_an_object_is_missing_only_if_the_store_itself_says_so(bucket, proxy, re
 
 def test_a_reader_whose_pin_has_expired_is_told_that_its_step_was_retired(bucket, monkeypatch):
     assert leases.PIN_LIFE_S > buckets.READER_PATIENCE_S + buckets.TIMEOUT_S
-    log, shards = start_run(bucket, small_schema()), checkpoint.storage_of(bucket).shards()
+    log, shards = start_run(bucket, small_schema()), commits.storage_of(bucket).shards()
     save_step(log, shards, 1)
     monkeypatch.setattr(leases, "PIN_LIFE_S", -1)
-    with pytest.raises(checkpoint.Unreachable, match="was retired"), checkpoint.read_saved(bucket) as reader:
+    with pytest.raises(commits.Unreachable, match="was retired"), commits.read_saved(bucket) as reader:
         save_step(log, shards, 2, keep=1)
         reader.verify()
 
 
 def test_a_pin_that_is_refused_at_first_is_taken_later(bucket, proxy):
     proxy.fail("read only")
-    with contextlib.closing(checkpoint.storage_of(bucket).pin()) as pin:
+    with contextlib.closing(commits.storage_of(bucket).pin()) as pin:
         assert not pin.holds
         proxy.fail(None)
         eventually(lambda: pin.holds)
 
 
 def test_an_upload_shows_progress_within_one_part(bucket, proxy):
-    store, reports = checkpoint.storage_of(bucket).shards().store, []
+    store, reports = commits.storage_of(bucket).shards().store, []
     store.on_progress = lambda: reports.append(None)
     proxy.on_bytes = lambda: len(reports) < 3 and time.sleep(0.1)
     store.put("a", [bytes(7 << 20)])
@@ -365,7 +365,7 @@ def test_an_upload_shows_progress_within_one_part(bucket, proxy):
 
 
 def test_a_prefix_that_a_lifecycle_rule_expires_is_refused(bucket, proxy):
-    (storage := checkpoint.storage_of(bucket)).refuse_if_expiring()
+    (storage := commits.storage_of(bucket)).refuse_if_expiring()
     proxy.more_headers = [("x-amz-expiration", 'expiry-date="Fri, 21 Dec 2035 00:00:00 GMT", rule-id="tidy"')]
     with pytest.raises(BadInput, match=r"lifecycle rule.*21 Dec 2035"):
         storage.refuse_if_expiring()

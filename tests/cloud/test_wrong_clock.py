@@ -9,7 +9,7 @@ from checker.lab import shim
 PROGRAM = """
 import mmap, os, sys, time
 from checker.lab.shim import Controls
-from meshcut.cloud.bucket import Bucket, Patience
+from meshcut.storage.cloud.bucket import Bucket, Patience
 
 controls = Controls.from_buffer(mmap.mmap(os.open(os.environ["CHECKER_CONTROLS"], os.O_RDWR), 0))
 store, began_at = Bucket(sys.argv[1], Patience(60)), time.time()

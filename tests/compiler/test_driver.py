@@ -16,7 +16,7 @@ from jax.sharding import NamedSharding
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.backends.cpu import determinism
+from meshcut.backends.native import determinism
 from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job, compile_to_run
 from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.frontier import Frontier, best_candidate
@@ -30,7 +30,7 @@ from meshcut.jax_compat import abstract_mesh
 from meshcut.job import JobSpec, load_job
 from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
-from meshcut.units import parse_bytes
+from meshcut.support.units import parse_bytes
 from tests.support.jax_versions import IS_OLDEST
 
 MESH = {"data": 4, "model": 2}

@@ -18,15 +18,15 @@ from meshcut.compiler.proposals.keep_activations import propose_keeping_activati
 from meshcut.compiler.variant import Variant
 from meshcut.compiler.variant_tree import VariantTree
 from meshcut.frontend.trace import trace_job
-from meshcut.hardware import ACCELERATOR_WORK, TARGETS
+from meshcut.hardware.catalogue import ACCELERATOR_WORK, TARGETS
+from meshcut.hardware.target import Link
 from meshcut.job import JobSpec, load_job
 from meshcut.passes import AddReshardPoints, DecideOnce, RematerializeScans, Simplify, run_passes
 from meshcut.passes.base import sharing_work
 from meshcut.report.plan_time import time_spent, why_slow
 from meshcut.sharding import Mesh
-from meshcut.target import Link
-from meshcut.units import parse_bytes
-from meshcut.watchers import watching_builds
+from meshcut.support.units import parse_bytes
+from meshcut.support.watchers import watching_builds
 from tests.compiler.test_search import residual_job, variant_of
 from tests.passes.support import as_written, draw
 

@@ -9,7 +9,7 @@ from jax import lax
 
 import meshcut
 from meshcut.backends import mlir
-from meshcut.backends.cpu import hlo
+from meshcut.backends.native import hlo
 from meshcut.compiler.proposals.microbatches import with_microbatches
 from tests.passes.support import as_written, draw
 from tests.support.campaigns import run_in_processes

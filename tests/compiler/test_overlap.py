@@ -10,6 +10,7 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+from meshcut.hardware.target import Link, Target
 from meshcut.planner.exposure import Discounts
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.solver import Solver
@@ -20,7 +21,6 @@ from meshcut.spmd.overlap import async_reshards, streams
 from meshcut.spmd.timeline import Lane, simulate
 from meshcut.spmd.traffic import traffic
 from meshcut.spmd.verifier import InvalidProgram, verify
-from meshcut.target import Link, Target
 from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, outline, problem_of, run_on_one_device, run_poisoned
 from tests.support.strategies import random_strategies, relaxed_edge_seconds

@@ -24,11 +24,11 @@ from meshcut.compiler.search import _Search, search
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function, trace_job
+from meshcut.hardware.target import Target
 from meshcut.passes import FuseAttention, Microbatch, PipelineStages
 from meshcut.planner.memory_budget import TIE
 from meshcut.sharding import Mesh
-from meshcut.target import Target
-from meshcut.units import parse_bytes
+from meshcut.support.units import parse_bytes
 from tests.passes.support import as_written, draw
 
 

@@ -8,10 +8,10 @@ import pytest
 
 from meshcut.data import Examples, Feed, Schedule, Stream, TokenFiles
 from meshcut.data.answers import parse_answers
+from meshcut.data.nests import leaves_in
 from meshcut.data.reading import Reading
 from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
-from meshcut.nests import leaves_in
 from tests.support.feeds import Counted, Run
 
 NUMBERS = np.arange(100, dtype=np.int32)

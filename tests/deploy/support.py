@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from checker.lab.bucket import KEY_ID, SECRET_KEY
-from meshcut.cloud.bucket import Bucket
+from meshcut.storage.cloud.bucket import Bucket
 from tests.runtime.commands import JOB, Command
 
 STEPS = 240

@@ -13,7 +13,7 @@ import time
 import pytest
 from safetensors.numpy import load_file
 
-from meshcut.checkpoint import storage_of
+from meshcut.commits import storage_of
 from meshcut.deploy.mandate import supersede
 from meshcut.deploy.roles import Report, Submission
 from meshcut.deploy.ssh import survey
@@ -21,7 +21,7 @@ from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.deploy.ssh.launch import Launch, Wishes, verdict
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime import read_events
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import STEPS, assert_no_credentials, command_lines, connection_to, needs_hosts, submit
 from tests.runtime.commands import JOB, eventually
 

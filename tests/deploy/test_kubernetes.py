@@ -13,14 +13,14 @@ import pytest
 import yaml
 
 from checker.lab.bucket import SECRET_KEY
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.deploy.kubernetes import volume
 from meshcut.deploy.kubernetes.manifests import Volume, Workload
 from meshcut.deploy.roles import Submission
 from meshcut.deploy.variables import forwarded
 from meshcut.errors import BadInput
-from meshcut.storage import Medium
-from tests.checkpoint.support import meshcut, meshcut_json
+from meshcut.storage.kinds import Medium
+from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import assert_no_credentials, submit
 from tests.runtime.commands import JOB, eventually
 from tests.support.kubernetes import BATCH, CORE, TrialKubernetes
@@ -112,7 +112,7 @@ def test_a_pod_writes_nothing_at_a_bare_mount_point_whatever_that_holds(run_dir,
         node.rename(tmp_path / "hidden")
         shared.rename(node)
 
-    run_id = checkpoint.open_log(shared / run_dir).run_id
+    run_id = commits.open_log(shared / run_dir).run_id
     monkeypatch.setattr(volume, "say", mount)
     assert run_id and volume.await_run(str(node / run_dir)) == run_id
 
@@ -241,7 +241,7 @@ def test_only_the_named_stores_variables_go_along(monkeypatch):
     ],
 )
 def test_only_a_pods_own_volumes_may_be_open_and_only_in_a_pod(prepare, check, is_accepted, mount_point):
-    code = f"from meshcut.permissions import refuse_if_exposed; from meshcut.rpc import Secret; {check}"
+    code = f"from meshcut.storage.permissions import refuse_if_exposed; from meshcut.rpc import Secret; {check}"
     for variable, expected in ("KUBERNETES_SERVICE_HOST=127.0.0.1", is_accepted), ("-u KUBERNETES_SERVICE_HOST", False):
         script = f"mount -t tmpfs none {mount_point}; cd {mount_point}; echo {'x' * 32} > secret; {prepare}; "
         command = ["unshare", "--mount", "sh", "-ec", f'{script} env {variable} "$@"', "-", sys.executable, "-c", code]

@@ -8,7 +8,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from meshcut.runtime import read_events
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import needs_hosts, submit
 from tests.runtime.commands import eventually
 

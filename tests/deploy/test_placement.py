@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshcut.checkpoint.replication import sites as agents
+from meshcut.commits.replication import sites as agents
 from meshcut.deploy.ssh.holdings import Holding, MemberDisk
 from meshcut.deploy.ssh.hosts import Host
 from meshcut.deploy.ssh.placement import LogSites, Member
@@ -12,7 +12,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.agent.departure import Departure
 from meshcut.runtime.protocol.coordinator import domains
 from meshcut.runtime.services.etcd_on_disk import etcd_on_disk
-from meshcut.storage import Medium
+from meshcut.storage.kinds import Medium
 
 
 def host(name):

@@ -15,7 +15,7 @@ import yaml
 from meshcut.deploy.kubernetes import image
 from meshcut.deploy.mandate import Mandate
 from meshcut.errors import MeshcutError
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import connection_to, needs_hosts, submit
 from tests.runtime.commands import JOB
 from tests.support.ports import free_ports

@@ -14,8 +14,8 @@ from unittest.mock import MagicMock
 import psutil
 import pytest
 
-from meshcut import checkpoint
-from meshcut.checkpoint.etcd_settings import TLS_FILE_NAMES
+from meshcut import commits
+from meshcut.commits.etcd_settings import TLS_FILE_NAMES
 from meshcut.deploy import mandate
 from meshcut.deploy.etcd.members import Members
 from meshcut.deploy.roles import MESHCUT, secret_in_memory
@@ -27,8 +27,8 @@ from meshcut.deploy.ssh.remote import Orders
 from meshcut.errors import BadInput
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.rpc.trust import TRUST_VARIABLE
-from tests.checkpoint.etcd_cluster import TrialCluster
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.etcd_cluster import TrialCluster
+from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import STEPS, command_lines, connection_to, needs_hosts, submit
 from tests.runtime.commands import JOB, eventually, train
 from tests.support.ports import free_ports
@@ -92,7 +92,7 @@ def test_etcd_gets_no_web_proxy_and_no_flags_from_the_environment(tmp_path):
 
 def test_a_submitted_coordinator_waits_for_its_log_with_no_limit(monkeypatch):
     storage = MagicMock()
-    storage.open_log.side_effect = [*[checkpoint.LogUnavailable("etcd is away")] * 3600, MagicMock(run_id="1d")]
+    storage.open_log.side_effect = [*[commits.LogUnavailable("etcd is away")] * 3600, MagicMock(run_id="1d")]
     monkeypatch.setattr(mandate, "LOOK_EVERY_S", 0.0)
     mandate.Mandate("1d").await_run(storage)
     assert storage.open_log.call_count == 3601
@@ -130,8 +130,8 @@ def test_a_labs_etcd_with_an_open_peer_port_is_refused(scheme, size, advertised,
 
 def test_the_remembered_path_of_a_secret_in_memory_never_leads_to_another_file(tmp_path):
     for path, is_followed in {secret_in_memory(b"x" * 32): True, f"/proc/{os.getpid()}/fd/0": False}.items():
-        checkpoint.remember_etcd(tmp_path, checkpoint.Etcd(("https://127.0.0.1:9",), "run", secret_file=path))
-        assert (checkpoint.remembered_etcd(tmp_path).secret_file == path) is is_followed
+        commits.remember_etcd(tmp_path, commits.Etcd(("https://127.0.0.1:9",), "run", secret_file=path))
+        assert (commits.remembered_etcd(tmp_path).secret_file == path) is is_followed
 
 
 def test_a_submitted_coordinator_waits_for_a_store_that_is_down(monkeypatch):
@@ -162,7 +162,7 @@ def test_on_the_login_node_status_finds_the_etcd_of_a_slurm_job(stand_in, tmp_pa
         stand_in("squeue", "exit 1")
         status = meshcut_json("status", tmp_path / "login")
         assert (status["committed_step"], status["live"]) == (2, None)
-        assert checkpoint.remembered_etcd(tmp_path / "login")
+        assert commits.remembered_etcd(tmp_path / "login")
         assert "--secret-file" in meshcut("submit", *flags[:5], "--run-dir", tmp_path / "login", exit_code=2)
         (tmp_path / "login" / "etcd.json").unlink()
         assert "last commit  unknown" in meshcut("status", tmp_path / "login", exit_code=1)
@@ -218,7 +218,7 @@ def test_a_stop_that_cannot_save_fails_and_no_host_holds_a_name_that_a_stranger_
         for process in hosts.processes("ab"):
             with contextlib.suppress(psutil.Error):
                 names += [each.laddr for each in process.net_connections("unix")]
-        generation = checkpoint.open_log(tmp_path / "run").generation
+        generation = commits.open_log(tmp_path / "run").generation
         for step in range(STEPS):  # A file is in the way of each save's directory.
             (tmp_path / "run" / "shards" / f"step-{step:09}.epoch-{generation}").touch()
         run.process.send_signal(signal.SIGTERM)

@@ -8,7 +8,7 @@ import pytest
 from jax import default_backend
 
 import meshcut
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.job import as_target
 
 H100, V6E = TARGETS["h100"].accelerator, TARGETS["tpu-v6e"].accelerator

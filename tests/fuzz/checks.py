@@ -11,8 +11,9 @@ import jax
 import numpy as np
 
 import meshcut
-from meshcut.backends.xla.virtual import poison_padding
+from meshcut.backends.jax.virtual import poison_padding
 from meshcut.compiler import Options, compile_function
+from meshcut.hardware.target import Link, Target
 from meshcut.ir import Region
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.keys import to_stored
@@ -21,7 +22,6 @@ from meshcut.passes import Pass
 from meshcut.planner import Problem
 from meshcut.sharding import ReduceOp
 from meshcut.spmd import Array, Program, overlap
-from meshcut.target import Link, Target
 from tests.fuzz.cases import Case, precision
 from tests.fuzz.draws import COMPLEX, INTEGERS, WIDE_FLOATS
 from tests.fuzz.rewrites import rewrite_at_random

@@ -15,13 +15,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from meshcut import checkpoint as store
+from meshcut import commits as store
 from meshcut import rpc
-from meshcut.checkpoint import safetensors_header
-from meshcut.checkpoint.failures import BadCopy
-from meshcut.checkpoint.formats import orbax
-from meshcut.checkpoint.log import entries
-from meshcut.checkpoint.shards import shard_file
+from meshcut.commits import safetensors_header
+from meshcut.commits.failures import BadCopy
+from meshcut.commits.log import entries
+from meshcut.commits.shards import shard_file
 from meshcut.compiler import Options, cache, compile_function
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.plan_file import PlanFile
@@ -29,13 +28,15 @@ from meshcut.compiler.variant import Variant
 from meshcut.data import TokenFiles
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
-from meshcut.hardware import read_target
+from meshcut.hardware.catalogue import read_target
+from meshcut.hardware.target import Target
 from meshcut.rpc import frames
+from meshcut.runtime.history import events
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.telemetry import events
 from meshcut.sharding import Mesh
-from meshcut.target import Target
-from tests.checkpoint.support import FragileDisk, assert_holds_step, leaf, save_step, small_schema, start_run
+from meshcut.weights import orbax
+from meshcut.weights.loading import read_block, reopen_weights
+from tests.commits.support import FragileDisk, assert_holds_step, leaf, save_step, small_schema, start_run
 from tests.support.weights import describe_weights
 
 fuzz = settings(max_examples=300, deadline=None, derandomize=True)
@@ -280,8 +281,8 @@ def test_an_orbax_checkpoint_with_any_description_gives_its_weights_or_bad_input
     try:
         with contextlib.suppress(BadInput):
             initial = describe_weights(orbax_directory, [w := leaf(mesh, "w", (6,), "float64")])
-            with store.reopen_weights(initial, store.Disk()) as arrays:
-                store.read_block(arrays["w"], w, 0, out)
+            with reopen_weights(initial, store.Disk()) as arrays:
+                read_block(arrays["w"], w, 0, out)
                 assert out.tolist() == list(range(6))
     finally:
         path.write_bytes(intact)

@@ -9,7 +9,7 @@ from jax import lax
 
 from meshcut.backends import emit
 from meshcut.backends.blocks import ReplicasDiffer
-from meshcut.backends.xla import collectives, exchange
+from meshcut.backends.jax import collectives, exchange
 from meshcut.passes.tiling import Tiling, loops
 from meshcut.planner import reshard_path
 from meshcut.rules import ShardInfo

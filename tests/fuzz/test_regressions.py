@@ -8,7 +8,7 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 from meshcut.compiler import compile_function
-from meshcut.target import Link, Target
+from meshcut.hardware.target import Link, Target
 from tests.support.partitioned import assert_all_close, forced_program, problem_of, run_on_one_device, run_poisoned
 
 

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from meshcut.backends.executable import Bucket, Move
+from meshcut.hardware.target import Link, Target
 from meshcut.ir import ArrayType
 from meshcut.planner import reshard_path
 from meshcut.sharding import Mesh, Transfer
-from meshcut.target import Link, Target
 from tests.support import transfers
 from tests.support.ranks import Ranks
 

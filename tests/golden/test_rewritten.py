@@ -12,11 +12,11 @@ from meshcut.compiler.options import Options
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_job
+from meshcut.hardware.target import Target
 from meshcut.ir.settings import own_settings
 from meshcut.job import JobSpec, load_job
 from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
-from meshcut.target import Target
 from tests.support.examples import EXAMPLES
 from tests.support.jax_versions import IS_OLDEST
 

@@ -17,9 +17,9 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
+from meshcut.hardware.target import Target
 from meshcut.ir.keys import to_stored
 from meshcut.spmd import Program
-from meshcut.target import Target
 from tests.harnesses import comparison
 from tests.support import native, partitioned
 

@@ -6,7 +6,7 @@ import pytest
 from safetensors.numpy import load_file
 
 import meshcut
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.runtime.launch.inspecting.evaluating import evaluate
 from meshcut.runtime.launch.inspecting.replaying import Replay
 from meshcut.runtime.launch.inspecting.scratch import Subject
@@ -110,7 +110,7 @@ def test_a_commit_may_be_retired_once_it_has_been_chosen(subject, monkeypatch):
     replay, reading = Replay(subject, print), Subject.reading
     monkeypatch.setattr(Subject, "reading", reading_while_training)
     assert evaluate(subject, None, print).metrics["w"] == 2
-    assert [commit.step for commit in checkpoint.open_log(subject.run_dir).commits] == [3]
+    assert [commit.step for commit in commits.open_log(subject.run_dir).commits] == [3]
     replayed = replay.run()
     assert (replayed.passed, replayed.from_step, replayed.step) == (True, 0, 2)
 

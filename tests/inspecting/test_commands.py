@@ -12,7 +12,7 @@ import pytest
 from safetensors.numpy import load_file
 
 import meshcut
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from meshcut.compiler.probe import with_probe
 from tests.inspecting import jax_job
 from tests.inspecting.support import JAX_JOB, line_of
@@ -100,7 +100,7 @@ def test_a_failed_check_keeps_the_step_before_and_a_printed_value_can_be_saved(t
     with train(tmp_path / "run", *flags, job=JAX_JOB, mesh="data=2", steps=9) as run:
         assert f"step 4: jax_job.py:{line_of('check')}: example 5 is bad" in run.refusal(exit_code=1)
         prints = run.events("print")
-    assert checkpoint.open_log(tmp_path / "run").latest.step == 3
+    assert commits.open_log(tmp_path / "run").latest.step == 3
     again = look("replay", tmp_path / "run", exit_code=1)
     assert (again["from_step"], again["step"]) == (3, 4) and "example 5 is bad" in again["message"]
     capsys.readouterr()

@@ -5,11 +5,11 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.combining import Totals
 from meshcut.data import Examples, TokenFiles
 from meshcut.data.sources import recording_sources
 from meshcut.frontend.trace import trace_job
 from meshcut.job import named_leaves
+from meshcut.metrics.combining import Totals
 
 ROWS = np.arange(22, dtype=np.int32).reshape(11, 2)
 

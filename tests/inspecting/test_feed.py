@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 from meshcut.backends.executable import Leaf
-from meshcut.runtime.input.ring import BatchRing
-from meshcut.runtime.input.sets import batch_at
+from meshcut.runtime.loader.ring import BatchRing
+from meshcut.runtime.loader.sets import batch_at
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.set_batches import MachineSets, MeshSets, SetOffer
 from meshcut.sharding import Mesh, Sharding

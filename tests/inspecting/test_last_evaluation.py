@@ -5,8 +5,8 @@ from functools import partial
 import pytest
 
 import meshcut
+from meshcut.runtime.history.location import read_events
 from meshcut.runtime.launch.request import Cluster
-from meshcut.runtime.telemetry.history import read_events
 from tests.support.ports import free_ports
 
 pytestmark = pytest.mark.processes

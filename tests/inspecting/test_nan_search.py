@@ -12,18 +12,18 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends import blocks
-from meshcut.backends.xla import axes
-from meshcut.backends.xla.virtual import KEEPS_NANS, collectives_for, virtual_devices
+from meshcut.backends.jax import axes
+from meshcut.backends.jax.virtual import KEEPS_NANS, collectives_for, virtual_devices
 from meshcut.compiler import Options, compile_job
 from meshcut.compiler.probe import Probe
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_job
+from meshcut.hardware.target import Link, Target
 from meshcut.ir.settings import own_settings
 from meshcut.runtime.launch.inspecting.diagnosis import Diagnosis, diagnose
 from meshcut.runtime.worker.nan_search import find_first_nan
 from meshcut.sharding import Mesh
 from meshcut.spmd import PipelinedScan
-from meshcut.target import Link, Target
 from tests.inspecting import jax_job
 from tests.inspecting.support import line_of
 

@@ -9,7 +9,7 @@ import pytest
 
 from meshcut import rpc
 from meshcut.backends.accelerator import cuda
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
 from tests.runtime.commands import Command, eventually, train
 from tests.simulation.test_outages import lose_data
@@ -32,7 +32,7 @@ def patched_in_workers(folder: Path, module: str, patch: str) -> tuple[str, ...]
 def test_a_long_operation_on_a_gpu_is_not_taken_for_a_hang(tmp_path):
     """This one shows no work, like a kernel that stays in the GPU's caches."""
     slow = "lambda self, name, x, call=Runner.call: time.sleep(60 * (name == 'step')) or call(self, name, x)"
-    prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", f"import time; Runner.call = {slow}")
+    prefix = patched_in_workers(tmp_path, "meshcut.backends.jax.runner", f"import time; Runner.call = {slow}")
     with train(tmp_path / "run", "--target", "h100", "--stand-in", prefix=prefix, steps=1) as run:
         eventually(lambda: run.events("failure") or run.events("commit"))
         assert not run.events("failure")
@@ -41,7 +41,7 @@ def test_a_long_operation_on_a_gpu_is_not_taken_for_a_hang(tmp_path):
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)
 def test_a_gpu_that_computes_slowly_is_named(tmp_path):
     slow = "lambda self, name, x, call=Runner.call: time.sleep(0.3 * (name == 'step')) or call(self, name, x)"
-    prefix = patched_in_workers(tmp_path, "meshcut.backends.xla.runner", f"import time; Runner.call = {slow}")
+    prefix = patched_in_workers(tmp_path, "meshcut.backends.jax.runner", f"import time; Runner.call = {slow}")
     rpc.Secret.generate().write(tmp_path / "secret")
     address, run_dir = f"127.0.0.1:{free_ports(1)}", tmp_path / "run"
     common = "--coordinators", address, "--secret-file", tmp_path / "secret", "--engine", "jax", "--workers", 1

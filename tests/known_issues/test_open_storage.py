@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 
-from meshcut.checkpoint import locks
-from meshcut.runtime.telemetry.events import append_lines, encode_event, read_events
+from meshcut.commits import locks
+from meshcut.runtime.history.events import append_lines, encode_event, read_events
 
 pytestmark = pytest.mark.processes
 

@@ -7,9 +7,9 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
+from meshcut.hardware.target import Target
 from meshcut.rules.rounding import name_of
 from meshcut.spmd.lowering import lower
-from meshcut.target import Target
 from tests.support.strategies import random_strategies
 
 EXPERTS, WIDTH, HIDDEN = 5, 6, 10

@@ -6,12 +6,12 @@ from typing import Any
 import jax
 import numpy as np
 
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_function
+from meshcut.hardware.target import Target
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import Mesh
-from meshcut.target import Target
 from tests.support.partitioned import assert_all_close, outline
 
 MESH = {"x": 2}

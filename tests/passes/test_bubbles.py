@@ -16,15 +16,16 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends import mlir
-from meshcut.backends.cpu import build
-from meshcut.backends.cpu.hlo import matmul, postconditions
-from meshcut.backends.cpu.platform import PinnedCpuPlatform
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
+from meshcut.backends.native import build
+from meshcut.backends.native.hlo import matmul, postconditions
+from meshcut.backends.native.platform import PinnedCpuPlatform
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_job
+from meshcut.hardware.target import Link, Target
 from meshcut.passes import PipelineStages
 from meshcut.planner.memory_budget import QUICK
 from meshcut.runtime import LocalPool
@@ -33,7 +34,6 @@ from meshcut.spmd import Compute, ScanLoop, overlap
 from meshcut.spmd.lowering import lower
 from meshcut.spmd.timeline import Costs, Lane, simulate
 from meshcut.spmd.traffic import sendings, traffic
-from meshcut.target import Link, Target
 from tests.passes import test_stages as models
 from tests.passes.support import draw
 from tests.support.native import run_on_workers

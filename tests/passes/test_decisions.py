@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from jax import lax
 
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.ir.verify import InvalidGraph
 from meshcut.passes import (
     AddReshardPoints,

@@ -13,7 +13,7 @@ from jax.interpreters import mlir
 from jax.lax import optimization_barrier as barrier
 
 import meshcut
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.passes import AddReshardPoints, Microbatch, RematerializeScans, TileTemporaries, run_passes
 from meshcut.passes.floats.decisions import Decisions
 from meshcut.passes.tiling.temporaries import Temporary

@@ -14,6 +14,7 @@ from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals import rerolling, starting_point
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_function
+from meshcut.hardware.target import Target
 from meshcut.ir import Scan
 from meshcut.passes import MergeRowSlices, PassDoesNotApply, RematerializeScans, Reroll
 from meshcut.passes.remat.keep_activations import find_recomputations
@@ -22,7 +23,6 @@ from meshcut.passes.rerolling import RerolledLoop, find_tables
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
-from meshcut.target import Target
 from tests.passes.support import MESH, SLOW_DEVICES, as_written, assert_unchanged, draw
 
 LAYERS, WIDTH = 12, 8

@@ -7,7 +7,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
+from meshcut.backends.jax.virtual import VirtualMesh, poison_padding
 from meshcut.passes import (
     AddReshardPoints,
     Microbatch,

@@ -10,13 +10,14 @@ from jax import lax
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.compiler.frontier import best_candidate
 from meshcut.compiler.plan_file import FunctionPlan
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
+from meshcut.hardware.target import Target
 from meshcut.ir import Scan, constrain
 from meshcut.passes import AddReshardPoints, PassDoesNotApply, PipelineStages, run_passes
 from meshcut.passes.stages.schedule import Schedule
@@ -26,7 +27,6 @@ from meshcut.sharding import Mesh
 from meshcut.sharding.collective_plan import sent_elements
 from meshcut.spmd import Compute
 from meshcut.spmd.lowering import lower
-from meshcut.target import Target
 from tests.passes.support import SLOW_DEVICES, assert_unchanged, draw
 from tests.support.partitioned import assert_all_close
 from tests.support.strategies import random_strategies

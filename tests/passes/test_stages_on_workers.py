@@ -10,13 +10,13 @@ import pytest
 
 import meshcut
 from meshcut.compiler.frontier import best_candidate
+from meshcut.hardware.target import Link, Target
 from meshcut.passes import PipelineStages
 from meshcut.runtime import LocalPool
 from meshcut.spmd import Compute, ScanLoop, overlap
 from meshcut.spmd.lowering import lower
 from meshcut.spmd.program import communicates
 from meshcut.spmd.traffic import traffic
-from meshcut.target import Link, Target
 from tests.passes import test_stages as models
 from tests.passes.support import SLOW_DEVICES, draw
 from tests.support.native import run_on_workers

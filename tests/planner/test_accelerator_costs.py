@@ -10,13 +10,13 @@ import pytest
 
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_function
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
+from meshcut.hardware.target import Link
 from meshcut.ir import ArrayType
 from meshcut.planner.cost import transfer_seconds
 from meshcut.planner.exposure import exposed_fractions
 from meshcut.planner.reshard import reshard_path
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer
-from meshcut.target import Link
 from tests.support.transfers import all_shardings
 
 H100, V4 = TARGETS["h100"], replace(TARGETS["tpu-v4"], inside=Link(1e9, 0))

@@ -10,11 +10,11 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
+from meshcut.hardware.target import Link, Target
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.prices import _maximise_last
 from meshcut.planner.solver import MOST_TRACKED, Solver
-from meshcut.target import Link, Target
 from tests.planner.exact import optimum
 from tests.planner.test_optimality import CASES, search_for
 from tests.support.partitioned import problem_of

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
+from meshcut.hardware.target import Target
 from meshcut.planner import repeats
 from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
 from meshcut.spmd import Compute, Reshard
 from meshcut.spmd.traffic import sendings, traffic
-from meshcut.target import Target
 from tests.support.partitioned import assert_all_close, planned_program, problem_of, run_on_one_device, run_poisoned
 
 

@@ -9,12 +9,12 @@ import pytest
 
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_function
+from meshcut.hardware.target import Target
 from meshcut.planner import repeats
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.mixture import Mixture
 from meshcut.planner.solver import Solver
 from meshcut.sharding import Mesh
-from meshcut.target import Target
 from tests.support.strategies import random_strategies
 
 MESH = {"data": 2, "model": 2}

@@ -5,7 +5,7 @@ import pytest
 import meshcut
 from meshcut.compiler import Options, compile_job
 from meshcut.job import JobSpec, load_job
-from meshcut.watchers import watching_builds
+from meshcut.support.watchers import watching_builds
 
 BEST_HAND_PLAN_BYTES = {"full": 94.7e9 + 38.4e9, "deep": 291e6, "small": 210e6}
 """What JAX sends with an expert's constraints. The full model is bfloat16, and JAX rounds each share of a sum. Sending

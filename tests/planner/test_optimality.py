@@ -5,9 +5,9 @@ import jax.numpy as jnp
 import pytest
 from jax.sharding import PartitionSpec as P
 
+from meshcut.hardware.target import Target
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.solver import Solver
-from meshcut.target import Target
 from tests.planner.exact import optimum
 from tests.support.partitioned import problem_of
 

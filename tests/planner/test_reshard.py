@@ -6,11 +6,11 @@ import math
 import numpy as np
 import pytest
 
+from meshcut.hardware.target import Target
 from meshcut.ir import ArrayType
 from meshcut.planner import reshard_path
 from meshcut.sharding import Kind, Mesh, Sharding
 from meshcut.sharding.collective_plan import sent_elements
-from meshcut.target import Target
 
 MESH = Mesh.of({"x": 64, "y": 8})
 X, Y = MESH.sub_axes_of("x"), MESH.sub_axes_of("y")

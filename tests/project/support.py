@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from meshcut.deploy.mandate import Mandate, Planned
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.support import meshcut, meshcut_json
 from tests.runtime.commands import eventually, train
 
 JOB = """

@@ -14,7 +14,7 @@ from meshcut.project import packing, unpacking
 from meshcut.project.code import JobCode, Kind
 from meshcut.project.mirror import as_shown
 from meshcut.project.submitted import SubmittedCode
-from tests.checkpoint import support
+from tests.commits import support
 from tests.project.support import JOB, write
 
 

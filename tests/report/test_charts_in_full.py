@@ -6,7 +6,7 @@ import time
 from meshcut.report import charts
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.tensorboard import TensorBoard
-from meshcut.runtime.telemetry.events import append_lines, encode_event
+from meshcut.runtime.history.events import append_lines, encode_event
 from tests.runtime.test_monitoring import tensorboard_scalars
 
 

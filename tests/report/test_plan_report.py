@@ -15,7 +15,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_function
-from meshcut.hardware import ACCELERATOR_WORK, TARGETS
+from meshcut.hardware.catalogue import ACCELERATOR_WORK, TARGETS
 from meshcut.passes import FuseAttention
 from meshcut.report.plan_time import predicted_mfu, time_spent, why_slow
 from meshcut.sharding import Mesh

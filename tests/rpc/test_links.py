@@ -11,11 +11,11 @@ import time
 import pytest
 
 from meshcut.backends.interface import DeviceSetup
-from meshcut.backends.xla.device import watch_links
+from meshcut.backends.jax.device import watch_links
+from meshcut.hardware.target import Target
 from meshcut.rpc import Address
 from meshcut.rpc.links import LibraryLinks, Link, LinkAges, LinkMonitor, ProbeLink, listen_for_probes, watched_peers
 from meshcut.rpc.tcp import ESTABLISHED, SendWindows, Share, keep_alive, limits_backoff, tcp_info, tune_for_collectives
-from meshcut.target import Target
 from tests.backends.transport.test_faults import SO_ATTACH_FILTER, drop_all_filter
 from tests.rpc.test_tcp import NEW, connected_pair
 

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from meshcut.backends import emit
+from meshcut.hardware.target import Target
 from meshcut.rules.factors import AnyOf
 from meshcut.runtime import LocalPool
 from meshcut.spmd import partition
-from meshcut.target import Target
 from tests.support.native import run_on_workers
 from tests.support.partitioned import assert_all_close, problem_of, run_on_one_device, run_poisoned
 

@@ -10,13 +10,13 @@ from jax.sharding import PartitionSpec as P
 
 from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
-from meshcut.backends.xla.build import lower
-from meshcut.backends.xla.traffic import sent_bytes
+from meshcut.backends.jax.build import lower
+from meshcut.backends.jax.traffic import sent_bytes
 from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.passes import Microbatch
 from meshcut.sharding import Mesh
 

@@ -9,10 +9,10 @@ import pytest
 from jax import lax
 
 from meshcut import sharding
-from meshcut.backends.xla.virtual import VirtualMesh, poison_padding
+from meshcut.backends.jax.virtual import VirtualMesh, poison_padding
+from meshcut.hardware.target import Target
 from meshcut.spmd import partition
 from meshcut.spmd.verifier import verify
-from meshcut.target import Target
 from tests.support import partitioned
 
 

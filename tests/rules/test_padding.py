@@ -12,7 +12,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends import blocks
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.compiler import Options, compile_job
 from tests.harnesses import splitting
 from tests.harnesses.test_harnesses import one_of_each_group

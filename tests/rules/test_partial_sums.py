@@ -14,12 +14,12 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.compiler.proposals.microbatches import with_microbatches
+from meshcut.hardware.target import Link, Target
 from meshcut.planner.explain.traffic import reshard_bytes
 from meshcut.planner.solver import Solver
 from meshcut.spmd import Compute, Reshard
 from meshcut.spmd.lowering import lower
 from meshcut.spmd.traffic import traffic
-from meshcut.target import Link, Target
 from tests.passes.support import as_written
 from tests.support.partitioned import (
     assert_all_close,

@@ -13,10 +13,10 @@ import pytest
 from jax import lax
 from jax.sharding import PartitionSpec as P
 
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.frontend.jax.from_jaxpr import import_jaxpr
+from meshcut.hardware.target import Target
 from meshcut.rules import decomposition_for, rule_for
-from meshcut.target import Target
 from tests.support import native, partitioned
 
 FLOAT8 = [jnp.float8_e5m2, jnp.float8_e4m3fn, jnp.float8_e4m3fnuz, jnp.float8_e5m2fnuz, jnp.float8_e8m0fnu]

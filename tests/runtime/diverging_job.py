@@ -10,7 +10,7 @@ import numpy as np
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut.runtime.input import ring
+from meshcut.runtime.loader import ring
 
 
 def spin(count):

@@ -11,9 +11,9 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
 from meshcut.runtime.worker.memory_guard import MemoryGuard
-from meshcut.threads import thread_states
+from meshcut.system.threads import thread_states
 from tests.runtime.commands import JOB, RANKS, eventually, files_of, train
 from tests.runtime.test_faults import strike
 from tests.support.without_compiler import PREFIX
@@ -58,7 +58,7 @@ def test_each_module_is_compiled_by_one_worker_and_never_in_a_recovery(tmp_path,
         f"        print('greeting' if is_greeting else name, file=open({str(tmp_path / 'compiled')!r}, 'a'))\n"
         "        compile(self, name)\n"
         "    _Loader.compile = compile\n"
-        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.runner' in sys.modules and watch())\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.jax.runner' in sys.modules and watch())\n"
     )
     prefix = "env", f"XDG_CACHE_HOME={tmp_path}", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
     with rehearse(tmp_path / "run", *slowly, prefix=prefix) as run:
@@ -110,12 +110,12 @@ def test_a_worker_that_outgrows_the_hosts_bound_ends_the_run_with_its_steps_comm
     (tmp_path / "sitecustomize.py").write_text(
         "import os, sys\n"
         "def inflate():\n"
-        "    from meshcut.backends.xla.runner import Runner\n"
+        "    from meshcut.backends.jax.runner import Runner\n"
         "    def call(self, name, blocks, call=Runner.call):\n"
         "        name == 'step' and self.view(blocks[0]) == 3 and b'x' * (700 << 20)\n"
         "        return call(self, name, blocks)\n"
         "    Runner.call = call\n"
-        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.runner' in sys.modules and inflate())\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.jax.runner' in sys.modules and inflate())\n"
     )
     prefix = "env", "MESHCUT_IDLE_MIB=600", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
     with rehearse(tmp_path / "run", prefix=prefix, mesh="data=1,model=1") as run:
@@ -159,14 +159,14 @@ def test_an_operation_that_looks_like_a_hang_is_given_more_time_only_on_request(
     (tmp_path / "sitecustomize.py").write_text(
         "import os, time\n"
         "def slow_down():\n"
-        "    from meshcut.backends.xla.runner import Runner\n"
+        "    from meshcut.backends.jax.runner import Runner\n"
         "    call = Runner.call\n"
         "    def slow_call(self, name, blocks):\n"
         "        time.sleep(12 * (name == 'step' and self.view(blocks[0]) == 5))\n"
         "        return call(self, name, blocks)\n"
         "    Runner.call = slow_call\n"
         "import sys\n"
-        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.runner' in sys.modules and slow_down())\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.jax.runner' in sys.modules and slow_down())\n"
     )
     with_sleep = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}"
     short_run = {"prefix": with_sleep, "steps": 8, "mesh": "data=2,model=1"}

@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from meshcut import checkpoint
-from meshcut.checkpoint.records import SlurmAllocation
+from meshcut import commits
+from meshcut.commits.records import SlurmAllocation
 from meshcut.job.audit import OVERDUE_S, ChainAudit
 from meshcut.job.hashes import MOST_MARKS, Chain, DataRecord
 from meshcut.runtime.protocol import events as s
@@ -14,7 +14,7 @@ from meshcut.runtime.protocol.audit import AuditRequest, take_up_audit
 from meshcut.runtime.protocol.coordinator.auditing import MACHINES_PATIENCE_S, Auditing
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.services.log_requests import answer
-from tests.checkpoint.support import assert_holds_step, small_schema, start_run, write_step
+from tests.commits.support import assert_holds_step, small_schema, start_run, write_step
 
 
 def chain_of(last, first=1):
@@ -72,12 +72,12 @@ class Run:
     """A run directory, and the leader of its latest command."""
 
     def __init__(self, run_dir):
-        self.shards, self.log = checkpoint.Shards(run_dir), start_run(run_dir, small_schema())
+        self.shards, self.log = commits.Shards(run_dir), start_run(run_dir, small_schema())
         self.now = 0.0
 
     def commit(self, *steps, first=1):
         for step in steps:
-            checksums = write_step(self.shards, self.log.run.schema, checkpoint.Save(self.log.generation, step))
+            checksums = write_step(self.shards, self.log.run.schema, commits.Save(self.log.generation, step))
             self.log.commit(step, checksums, 1, data=DataRecord(chain_of(step, first), {}))
             self.shards.collect(self.log.retained)
 

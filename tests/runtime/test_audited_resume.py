@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.checkpoint import open_log
+from meshcut.commits import open_log
 from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.report.status import run_status
 from meshcut.rpc import Address, Secret

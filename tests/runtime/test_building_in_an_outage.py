@@ -4,11 +4,11 @@ import pytest
 
 from meshcut.errors import BadInput
 from meshcut.runtime.config import JobSource
-from meshcut.runtime.input.loader import build_job
+from meshcut.runtime.loader.batch_loader import build_job
 
 JOB = """
 import errno, pathlib, meshcut
-from meshcut.cloud import client
+from meshcut.storage.cloud import client
 
 def build(mesh, error, code):
     if not (mark := pathlib.Path(__file__).with_name("tried")).exists():

@@ -9,18 +9,18 @@ import sys
 
 import pytest
 
-from meshcut import checkpoint, rpc
-from meshcut.backends.cpu import determinism
-from meshcut.builds import PACKAGE, own_build
+from meshcut import commits, rpc
+from meshcut.backends.native import determinism
 from meshcut.errors import BadInput
 from meshcut.runtime.config import AgentSetup, Hello, Welcome
 from meshcut.runtime.os.supervisor import StopRequest
 from meshcut.runtime.protocol.messages import Status, Timing
 from meshcut.runtime.services import admission
 from meshcut.runtime.services.agent import AgentService
+from meshcut.support.builds import PACKAGE, own_build
 from tests.support.ports import free_ports
 
-IDENTITY = checkpoint.Identity("ab", 0, "", "name")
+IDENTITY = commits.Identity("ab", 0, "", "name")
 JOB = """
 import jax.numpy as jnp, numpy as np, meshcut
 def build(mesh):
@@ -50,7 +50,7 @@ def test_an_agent_of_another_build_is_refused_and_one_of_the_same_finishes_the_r
     train = ["train", "job.py", "--mesh", "data=1", "--steps", "2", "--listen", address, *shared, "0"]
     agent = ["agent", "--coordinators", address, *shared, "1"]
     as_the_copy = (
-        "import runpy, meshcut.builds as builds;"
+        "import runpy, meshcut.support.builds as builds;"
         f"builds.own_build.__wrapped__.__defaults__ = (builds.Path({str(copy)!r}),);"
         "runpy.run_module('meshcut.cli', run_name='__main__')"
     )

@@ -6,10 +6,10 @@ import sys
 import msgspec
 import pytest
 
-from meshcut.calibration import fit, probes
+from meshcut.diagnose.calibration import fit, probes
+from meshcut.hardware.target import Link, Target
 from meshcut.planner.cost import transfer_seconds
 from meshcut.sharding import Mesh, Sharding, Transfer
-from meshcut.target import Link, Target
 from tests.support.ports import free_ports
 
 
@@ -42,7 +42,9 @@ def test_the_command_measures_this_machine(tmp_path):
 
 @pytest.mark.processes
 def test_the_command_gives_up_on_a_machine_that_never_comes(tmp_path):
-    impatient = "import runpy, meshcut.calibration.deadline as d; d.PATIENCE_S = 15; runpy.run_module('meshcut.cli')"
+    impatient = (
+        "import runpy, meshcut.diagnose.calibration.deadline as d; d.PATIENCE_S = 15; runpy.run_module('meshcut.cli')"
+    )
     flags = f"--machines 2 --workers-per-machine 1 --run-dir run --secret-file key --listen 127.0.0.1:{free_ports(1)}"
     command = [sys.executable, "-c", impatient, "calibrate", "links.json", *flags.split()]
     ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)

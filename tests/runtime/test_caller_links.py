@@ -7,7 +7,7 @@ from pathlib import Path
 
 from meshcut import rpc
 from meshcut.runtime.config import AgentSetup
-from meshcut.runtime.input.parcels import order_header
+from meshcut.runtime.loader.parcels import order_header
 from meshcut.runtime.protocol import Timing
 from meshcut.runtime.protocol.calls import Attending, Order, OrderArrived, Piece
 from meshcut.runtime.services.caller_links import OrderDesk

@@ -15,11 +15,11 @@ import meshcut
 from meshcut import compiler
 from meshcut.rpc import Secret
 from meshcut.runtime.config import ChildSetup, JobSource, Program
-from meshcut.runtime.input.program_file import read_program
-from meshcut.runtime.input.ring import BatchRing
-from meshcut.runtime.os.processes import MemoryFile
+from meshcut.runtime.loader.program_file import read_program
+from meshcut.runtime.loader.ring import BatchRing
 from meshcut.runtime.protocol.messages import Load
 from meshcut.runtime.services import agent
+from meshcut.system.processes import MemoryFile
 
 
 @pytest.fixture(scope="module")

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 import meshcut
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.errors import MeshcutError
 from meshcut.runtime.launch import prepare
 from meshcut.runtime.launch.request import Training
@@ -45,7 +45,7 @@ def test_a_commit_keeps_its_own_config_and_is_gone_back_to_with_its_own_job(tmp_
     with pytest.raises(meshcut.BadInput, match="--allow-change program"):
         train(run_dir, 3, rate=10, from_step=2)
     train(run_dir, 3, rate=1, from_step=2)
-    assert [commit.step for commit in checkpoint.open_log(run_dir).commits] == [2, 3]
+    assert [commit.step for commit in commits.open_log(run_dir).commits] == [2, 3]
 
 
 def test_the_one_description_of_a_released_run_serves_only_its_own_program(tmp_path):
@@ -86,7 +86,7 @@ def test_a_change_that_the_other_coordinator_has_just_recorded_is_not_refused(tm
         return prepared
 
     monkeypatch.setattr(prepare, "prepare_run", prepare_beside_a_twin)
-    welcome = mock.Mock(identity=checkpoint.open_log(run_dir).identity)
+    welcome = mock.Mock(identity=commits.open_log(run_dir).identity)
     monkeypatch.setattr(admission, "ask_identities", mock.AsyncMock(return_value=[welcome]))
     prepared = _check(training, cluster, training.job_source, None, mock.Mock(until_commit=None))
-    assert prepared.run.key == checkpoint.open_log(run_dir).run.key != prepared.replaces.key
+    assert prepared.run.key == commits.open_log(run_dir).run.key != prepared.replaces.key

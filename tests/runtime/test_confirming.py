@@ -10,10 +10,10 @@ import safetensors.numpy
 from jax.sharding import PartitionSpec as P
 
 import meshcut
-from meshcut import checkpoint, rpc
-from tests.checkpoint.etcd_cluster import TrialCluster
-from tests.checkpoint.support import flip_byte
-from tests.checkpoint.test_losses import JOB, PURGE, count_in
+from meshcut import commits, rpc
+from tests.commits.etcd_cluster import TrialCluster
+from tests.commits.support import flip_byte
+from tests.commits.test_losses import JOB, PURGE, count_in
 from tests.runtime.commands import Command, eventually, train
 from tests.support.needs import needs_etcd
 from tests.support.ports import free_ports
@@ -29,7 +29,7 @@ def job_on(workers):
 
 
 def lose(run_dir, step):
-    shards = checkpoint.storage_of(run_dir).shards()
+    shards = commits.storage_of(run_dir).shards()
     shards.discard(next(save for save in shards.saves() if save.step == step))
 
 
@@ -54,7 +54,7 @@ def test_a_commit_that_returns_can_be_exported_and_resumed(tmp_path, request, pl
     with contextlib.ExitStack() as stack:
         if place == "disk":
             endpoints = stack.enter_context(TrialCluster(tmp_path, size=1)).members.endpoints
-            etcd = checkpoint.Etcd.of(list(endpoints), "run", secret := tmp_path / "secret")
+            etcd = commits.Etcd.of(list(endpoints), "run", secret := tmp_path / "secret")
             options = {"cluster": meshcut.Cluster(etcd=etcd, copies=1, secret_file=secret)}
         with meshcut.open(job_on(2), run_dir=run_dir, **options) as run:
             commit_two_steps(run)
@@ -79,7 +79,7 @@ def test_a_commit_that_was_mended_outlasts_the_loss_of_a_disk(tmp_path):
         flags = "--coordinators", address, "--secret-file", secret, "--workers", 1, "--machine"
         for name in "ab":
             stack.enter_context(Command("agent", *flags, name, run_dir=tmp_path / name))
-        log = checkpoint.Etcd.of(list(etcd.members.endpoints), "run", secret)
+        log = commits.Etcd.of(list(etcd.members.endpoints), "run", secret)
         cluster = meshcut.Cluster(listen=address, workers=0, etcd=log, secret_file=secret)
         with meshcut.open(job_on(2), run_dir=tmp_path / "run", cluster=cluster) as run:
             commit_two_steps(run)
@@ -155,7 +155,7 @@ def test_a_base_that_is_lost_while_the_last_commit_waits_for_the_audit_is_writte
     (tmp_path / ".meshcutignore").write_text("wait")
     with train(run.run_dir, job=job, mesh="data=1", steps=62) as run:
         eventually(lambda: run.events("commit")[-1]["step"] == 62)
-        lose(run.run_dir, checkpoint.open_log(run.run_dir).latest.bases[0].step)
+        lose(run.run_dir, commits.open_log(run.run_dir).latest.bases[0].step)
         (tmp_path / "wait").unlink()
         assert run.result()["committed_step"] == count_in(run.run_dir) == 62 and run.events("damaged")
 

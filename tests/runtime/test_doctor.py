@@ -9,7 +9,7 @@ import pytest
 
 import meshcut
 from meshcut.cli.trial_flags import TrialFlags
-from meshcut.doctor import job
+from meshcut.diagnose.doctor import job
 from meshcut.sharding import Kind
 from tests.runtime.commands import Command, eventually
 from tests.support.ports import free_ports
@@ -54,10 +54,10 @@ def test_it_finds_a_worker_that_computes_on_damaged_data(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(
         "import os, sys\n"
         "def damage():\n"
-        "    from meshcut.backends.xla.device import XlaDevice\n"
+        "    from meshcut.backends.jax.device import XlaDevice\n"
         "    put = XlaDevice.put\n"
         "    XlaDevice.put = lambda self, x: put(self, x ^ 1 if self._rank == 1 and x.ndim == 3 else x)\n"
-        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.device' in sys.modules and damage())\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.jax.device' in sys.modules and damage())\n"
     )
     prefix = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}", *PREFIX
     with Command("doctor", "--target", "h100", "--stand-in", "--json", run_dir=tmp_path / "run", prefix=prefix) as run:
@@ -71,10 +71,10 @@ def test_it_finds_a_worker_whose_own_results_are_wrong(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(
         "import os, sys\n"
         "def damage():\n"
-        "    from meshcut.backends.xla.device import XlaDevice\n"
+        "    from meshcut.backends.jax.device import XlaDevice\n"
         "    view = XlaDevice.view\n"
         "    XlaDevice.view = lambda self, x: (y := view(self, x)) + (self._rank == 1 and y.dtype == 'uint32')\n"
-        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.xla.device' in sys.modules and damage())\n"
+        "os.register_at_fork(after_in_child=lambda: 'meshcut.backends.jax.device' in sys.modules and damage())\n"
     )
     prefix = "env", f"PYTHONPATH={os.pathsep.join([str(tmp_path), *sys.path])}", *PREFIX
     with Command("doctor", "--target", "h100", "--stand-in", "--json", run_dir=tmp_path / "run", prefix=prefix) as run:

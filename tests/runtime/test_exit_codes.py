@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshcut.checkpoint import LogUnavailable
+from meshcut.commits import LogUnavailable
 from meshcut.deploy.roles import Progress, Report
 from meshcut.deploy.ssh.launch import conclusion
 from meshcut.runtime.launch import train

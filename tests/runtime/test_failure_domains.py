@@ -5,9 +5,9 @@ import subprocess
 
 import pytest
 
-from meshcut.storage import REHEARSAL_VARIABLE
-from tests.checkpoint.etcd_cluster import TrialCluster
-from tests.checkpoint.support import meshcut, meshcut_json
+from meshcut.storage.kinds import REHEARSAL_VARIABLE
+from tests.commits.etcd_cluster import TrialCluster
+from tests.commits.support import meshcut, meshcut_json
 from tests.runtime.commands import JOB, Command, eventually, train
 from tests.support.ports import free_ports
 

@@ -199,7 +199,7 @@ HOLDING_THE_INTERPRETER = """
 import ctypes, os, sys
 
 def block_once():
-    from meshcut.checkpoint import Shards
+    from meshcut.commits import Shards
     write = Shards.write
 
     def blocking_write(self, schema, save, rank, blocks):

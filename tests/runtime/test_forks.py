@@ -7,12 +7,12 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 import meshcut
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.runtime import Cluster, Training
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Origin
 from meshcut.runtime.launch.run_record import record_run
-from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.commits.etcd_cluster import TrialCluster
 from tests.runtime.commands import eventually, files_of, train
 from tests.support.ports import free_ports
 
@@ -104,11 +104,11 @@ def test_a_parent_that_is_training_keeps_the_commit_until_its_fork_has_saved_it(
         flags = "--fork-from", parent_dir, "--set", f"gate={gate}", "--keep", 0
         with train(job.parent / "fork", *flags, steps=10**9, mesh="data=2", job=job) as fork:
             eventually(gate.with_suffix(".reached").exists)
-            later = checkpoint.open_log(parent_dir).latest.step + 50
-            eventually(lambda: checkpoint.open_log(parent_dir).latest.step > later)
+            later = commits.open_log(parent_dir).latest.step + 50
+            eventually(lambda: commits.open_log(parent_dir).latest.step > later)
             gate.touch()
             first = fork.await_event("commit")
-            eventually(lambda: all(save.step != first["step"] for save in checkpoint.Shards(parent_dir).saves()))
+            eventually(lambda: all(save.step != first["step"] for save in commits.Shards(parent_dir).saves()))
         assert first["step"] < later
         assert first["digest"] in [each["digest"] for each in parent.events("commit") if each["step"] == first["step"]]
 
@@ -134,7 +134,7 @@ def test_a_fork_that_is_killed_before_its_first_commit_begins_afresh_only_if_it_
     train_parent(2, seed=1)
     assert_begins_afresh_at(2)
     training, standby = prepare(job, "fork", origin="parent", rate="0.2")
-    assert run(job, "fork", 2)["state_digest"] == checkpoint.open_log(job.parent / "parent").latest.digest
+    assert run(job, "fork", 2)["state_digest"] == commits.open_log(job.parent / "parent").latest.digest
     assert record_run(training, Cluster(), standby) is None, "the first commit came while that command compiled"
 
 

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from safetensors.numpy import load_file
 
-from meshcut import checkpoint
-from tests.checkpoint.support import flip_byte, meshcut
+from meshcut import commits
+from tests.commits.support import flip_byte, meshcut
 from tests.runtime import frozen_job
 from tests.runtime.commands import train
 
@@ -23,13 +23,13 @@ def test_frozen_weights_are_written_once_through_a_kill_and_again_after_damage(t
         killed_at = time.time()
         os.kill(run.pid("worker_started", rank=1), signal.SIGKILL)
         run.await_recovery(killed_at)
-        (base,) = checkpoint.open_log(run_dir).latest.bases
+        (base,) = commits.open_log(run_dir).latest.bases
         assert base.save == (run.events("leading")[0]["generation"], 10) and len(base.shards) == 2
-        flip_byte(checkpoint.Shards(run_dir).path(base.save, 0), 100_000)
+        flip_byte(commits.Shards(run_dir).path(base.save, 0), 100_000)
         run.await_event("damaged")
         hurry.touch()
         assert run.result()["committed_step"] == STEPS and "may need that file" in run.errors
     assert sum(file.stat().st_size for file in run_dir.glob(f"shards/step-{STEPS:09}*/*")) < 10_000
-    assert len(checkpoint.Shards(run_dir).saves()) == 4
+    assert len(commits.Shards(run_dir).saves()) == 4
     meshcut("export", run_dir, tmp_path / "out")
     frozen_job.assert_is_state_after(STEPS, load_file(tmp_path / "out"))

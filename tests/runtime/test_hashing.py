@@ -9,11 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from meshcut.backends.executable import Leaf
-from meshcut.checkpoint import digest
+from meshcut.commits import digest
 from meshcut.data import Rows
 from meshcut.data.cursor import Form, Place, Reached, Standing
 from meshcut.job import hashing
-from meshcut.runtime.input.block_files import block_of
+from meshcut.runtime.loader.block_files import block_of
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, BatchHistory
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.sharding import Sharding

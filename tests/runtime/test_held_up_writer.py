@@ -4,8 +4,8 @@ import json
 import queue
 import threading
 
-from meshcut.runtime.telemetry import events
-from meshcut.runtime.telemetry.writer import EventWriter
+from meshcut.runtime.history import events
+from meshcut.runtime.history.writer import EventWriter
 
 
 def test_a_leader_that_is_paused_before_its_append_repeats_no_commit(tmp_path, monkeypatch):

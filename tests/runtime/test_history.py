@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.report.status import run_status
-from meshcut.runtime.telemetry import bookmark, events, summary
-from meshcut.runtime.telemetry.writer import EventWriter
-from tests.checkpoint.support import save_step, small_schema, start_run
+from meshcut.runtime.history import bookmark, events, summary
+from meshcut.runtime.history.writer import EventWriter
+from tests.commits.support import save_step, small_schema, start_run
 from tests.runtime.commands import eventually, files_of
 from tests.runtime.test_wrong_directory import point
 
@@ -113,7 +113,7 @@ def test_a_worker_erases_what_a_full_disk_left_of_a_line(tmp_path):
 def test_goodput_is_not_flattered_by_a_history_that_lost_a_part(tmp_path, kept):
     """Each step takes 1 s, and 40 s are lost after step 60."""
     began = time.time()
-    save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 100)
+    save_step(start_run(tmp_path, small_schema()), commits.Shards(tmp_path), 100)
     steps = [{"time": began + n + 40 * (n > 60), "event": "step", "step": n, "metrics": {}} for n in kept]
     events.events_path(tmp_path).write_text("".join(f"{json.dumps(step)}\n" for step in steps))
     status = run_status(tmp_path)
@@ -143,7 +143,7 @@ def eventful_history(seed):
 def test_the_bookmark_changes_nothing_that_status_says(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(summary, "BOOKMARK_EVERY_BYTES", 1)
     monkeypatch.setattr(events, "BLOCK_BYTES", 500)
-    save_step(start_run(tmp_path, small_schema()), checkpoint.Shards(tmp_path), 100)
+    save_step(start_run(tmp_path, small_schema()), commits.Shards(tmp_path), 100)
     lines = eventful_history(seed)
     for start in range(0, len(lines), 50):
         events.append_lines(tmp_path, b"".join(lines[start : start + 45]))
@@ -198,7 +198,7 @@ def test_neither_status_nor_a_new_leader_reads_the_history_before_the_bookmark(t
 def test_no_swap_of_the_directory_sends_a_line_to_another_run(tmp_path, monkeypatch, first, moment):
     logs = {name: start_run(tmp_path / name, small_schema()) for name in ("run", "other")}
     for name, log in logs.items():
-        checkpoint.Shards(tmp_path / name).ownership.claim(log.identity)
+        commits.Shards(tmp_path / name).ownership.claim(log.identity)
     point(link := tmp_path / "link", tmp_path / first)
     before, original = files_of(tmp_path / "other"), getattr(events, moment)
 

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshcut.checkpoint import Checkpoint, Commit, Machine, Placement, Save
+from meshcut.commits import Checkpoint, Commit, Machine, Placement, Save
 from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.deploy.slurm.holders import Holders
 from meshcut.errors import BadInput

@@ -16,7 +16,7 @@ from checker.lab import shim
 from meshcut.compiler import Options, compile_function
 from meshcut.runtime import LocalPool
 from meshcut.runtime.protocol import Timing
-from meshcut.threads import thread_states
+from meshcut.system.threads import thread_states
 from tests.runtime.commands import RANKS, eventually, is_gone, train
 from tests.runtime.test_cluster import Lab, ranks_on
 from tests.runtime.test_faults import PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_THREADS, strike

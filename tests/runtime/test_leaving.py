@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 import meshcut
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from tests.runtime.commands import Command, eventually, train
 from tests.support.ports import free_ports
 
@@ -47,7 +47,7 @@ def job(tmp_path, monkeypatch):
 
 
 def committed_w(run: Command) -> float:
-    with checkpoint.read_saved(run.run_dir) as reader:
+    with commits.read_saved(run.run_dir) as reader:
         return float(reader.read_whole("w"))
 
 
@@ -58,7 +58,7 @@ def test_the_commit_at_a_change_of_shapes_needs_no_earlier_file(job, tmp_path):
         next(tmp_path.glob("run/shards/step-000000002*/rank-*")).unlink()
         run.result()
         assert committed_w(run) == 6 * 4 + 2 * 8 and not run.events("failure")
-    with checkpoint.read_saved(run.run_dir, 6) as reader:
+    with commits.read_saved(run.run_dir, 6) as reader:
         assert np.array_equal(reader.read_whole("frozen"), np.arange(1_000_000))
 
 
@@ -80,7 +80,7 @@ def test_a_new_function_keeps_the_state_although_a_base_is_lost(tmp_path, is_com
             base.unlink()
         assert run.call(lambda state: state["w"] + state["frozen"][-1]) == 3 + 99_999
         run.step()
-    with checkpoint.read_saved(tmp_path) as reader:
+    with commits.read_saved(tmp_path) as reader:
         assert reader.read_whole("w") == 6 and np.array_equal(reader.read_whole("frozen"), np.arange(100_000))
 
 
@@ -96,7 +96,7 @@ def close_after_losing_a_base(job) -> None:
 
 def test_a_run_that_ends_on_its_reserve_can_be_exported(job):
     close_after_losing_a_base(job)
-    with checkpoint.read_saved(job.with_name("run")) as reader:
+    with commits.read_saved(job.with_name("run")) as reader:
         assert np.array_equal(reader.read_whole("frozen"), np.arange(1_000_000))
 
 

@@ -6,12 +6,12 @@ import io
 import numpy as np
 
 from meshcut import rpc
+from meshcut.runtime.history import events
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.metrics import to_json, to_message
 from meshcut.runtime.services import large_metrics
-from meshcut.runtime.telemetry import events
 
 
 def test_the_largest_arrays_are_left_out_once_an_event_has_too_many_numbers_or_lists():

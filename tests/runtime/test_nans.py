@@ -4,7 +4,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.backends.host.nans import count_nans
 from tests.runtime.commands import JOB, Command, train
 
@@ -14,7 +14,7 @@ def train_until(steps: int, run_dir, *arguments) -> Command:
 
 
 def kept_steps(run_dir) -> list[int]:
-    return [commit.step for commit in checkpoint.open_log(run_dir).commits]
+    return [commit.step for commit in commits.open_log(run_dir).commits]
 
 
 def nans_of(run: Command) -> list[tuple[int, str]]:
@@ -51,7 +51,7 @@ def test_a_nan_stops_the_run_and_the_commit_before_it_outlives_later_resumes(tmp
     with train_until(20, tmp_path) as run:  # Infinities, placeholders, padding and discarded NaNs stop nothing.
         run.result()
         assert len(nans_of(run)) == 1
-    assert kept_steps(tmp_path) == [save.step for save in checkpoint.Shards(tmp_path).saves()] == [7, 18, 20]
+    assert kept_steps(tmp_path) == [save.step for save in commits.Shards(tmp_path).saves()] == [7, 18, 20]
 
 
 @pytest.mark.processes
@@ -65,5 +65,5 @@ def test_a_run_that_continues_past_a_nan_can_go_back_to_the_commit_before_it(tmp
     with train_until(7, tmp_path, *arguments, "--from-step", 3) as run:
         run.result()
     assert kept_steps(tmp_path) == [3, 6, 7]
-    with checkpoint.read_saved(tmp_path) as reader:
+    with commits.read_saved(tmp_path) as reader:
         assert reader.read_whole("weights").tolist() == [8.0] * 7

@@ -28,11 +28,11 @@ import pytest
 import safetensors.flax
 
 import meshcut
-from meshcut import checkpoint
-from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.log import entries
-from meshcut.cloud.bucket import Bucket
+from meshcut import commits
+from meshcut.commits.etcd.client import EtcdCluster
+from meshcut.commits.log import entries
 from meshcut.rpc import Secret
+from meshcut.storage.cloud.bucket import Bucket
 from tests.runtime.commands import Command, files_of, train
 from tests.support.needs import needs_etcd
 from tests.support.ports import free_ports
@@ -74,7 +74,7 @@ def test_it_resumes_with_a_new_plan_only_on_request_and_keeps_its_history(run_di
     with resume(run_dir, "--allow-change", "plan") as run:
         assert run.result()["committed_step"] == 5
         assert [event["step"] for event in run.events("resume")] == [3]
-    assert [commit.step for commit in checkpoint.open_log(run_dir).commits] == [1, 2, 3, 5]
+    assert [commit.step for commit in commits.open_log(run_dir).commits] == [1, 2, 3, 5]
     for step in (1, 5):
         assert_exports_the_state_of(step, run_dir)
     with resume(run_dir) as run:  # The new plan is the run's own now.
@@ -132,11 +132,11 @@ def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(relea
     with resume_tokens(run_dir, release) as run:
         assert run.result()["committed_step"] == 8
         assert [event["step"] for event in run.events("resume")] == [6]
-    assert [commit.step for commit in checkpoint.open_log(run_dir).commits] == [2, 4, 6, 8]
+    assert [commit.step for commit in commits.open_log(run_dir).commits] == [2, 4, 6, 8]
     assert [total_at(step, run_dir) for step in (2, 8)] == [expected_total(step) for step in (2, 8)]
     # 66007733 reads these notes, and gives up once it has looked past 10,000 entries that it cannot read.
     noted = max(int(note.name[-9:]) for note in run_dir.glob("shards/.log-length-*"))
-    assert noted > checkpoint.open_log(run_dir).extent.length + 10_000
+    assert noted > commits.open_log(run_dir).extent.length + 10_000
 
 
 @pytest.mark.parametrize("release", ["66007733", *SINCE_FORMAT_2])
@@ -153,7 +153,7 @@ def test_a_run_from_a_later_release_is_refused_and_not_taken_for_a_damaged_one(t
     text = last.read_bytes().partition(b"\n")[0].replace(b'"format":1', b'"format":%d' % (entries.FORMAT + 1))
     last.write_bytes(entries._sealed(text))
     with pytest.raises(meshcut.BadInput, match="Upgrade Meshcut"):
-        checkpoint.open_log(run_dir, skip_damaged=True)
+        commits.open_log(run_dir, skip_damaged=True)
 
 
 @pytest.mark.parametrize("release", SINCE_FORMAT_2)
@@ -172,7 +172,7 @@ def test_a_released_run_in_a_bucket_goes_on_with_its_base(release, tmp_path, buc
         bucket, "--allow-change=numerics,program", job=OLD_RUNS / "frozen_job.py", mesh="data=2", steps=8
     ) as run:
         assert run.result()["committed_step"] == 8
-    assert [[base.step for base in each.bases] for each in checkpoint.open_log(bucket).commits] == [[], [2], [2], [2]]
+    assert [[base.step for base in each.bases] for each in commits.open_log(bucket).commits] == [[], [2], [2], [2]]
     for step in 2, 4, 6, 8:
         assert_whole(step)
 
@@ -184,7 +184,7 @@ def test_a_released_run_on_local_disks_goes_on_with_its_etcd_at_a_new_address(re
     Secret.read_or_create(secret := tmp_path / "secret")
     address, run_dir = f"127.0.0.1:{free_ports(2)}", tmp_path / "run"
     (run_dir / "etcd.json").unlink()  # As `train` advises for a directory that has moved.
-    etcd = checkpoint.Etcd.of([f"https://{address}"], "run", secret)
+    etcd = commits.Etcd.of([f"https://{address}"], "run", secret)
     flags = tmp_path / "member", "--members", address, "--me", address, "--secret-file", secret
     with subprocess.Popen([sys.executable, "-m", "meshcut.cli", "etcd", *flags]) as member:
         try:

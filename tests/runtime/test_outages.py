@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from meshcut.backends.interface import DeviceSetup
-from meshcut.backends.xla.device import _reserve_port
+from meshcut.backends.jax.device import _reserve_port
 from meshcut.errors import MeshcutError
 from tests.runtime.commands import eventually, train
 from tests.runtime.test_cluster import Lab, ranks_on

@@ -16,7 +16,7 @@ from meshcut.compiler import cache
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.tensorboard import TensorBoard
 from meshcut.runtime import read_events
-from meshcut.runtime.os import streams
+from meshcut.system import streams
 from tests.runtime.commands import JOB, PATIENCE_S, eventually
 from tests.runtime.test_monitoring import tensorboard_scalars
 from tests.support.needs import needs_etcd

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshcut.checkpoint import Machine, Placement
+from meshcut.commits import Machine, Placement
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.coordinator.domains import choose_partners, count
 from meshcut.runtime.protocol.coordinator.membership import Membership

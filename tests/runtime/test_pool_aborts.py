@@ -20,17 +20,17 @@ from jax.sharding import PartitionSpec as P
 
 from meshcut.backends.accelerator import compiler
 from meshcut.backends.accelerator.stand_in import with_stand_ins
-from meshcut.backends.xla.monitors.gloo_progress import XLA_THREAD_PREFIX
+from meshcut.backends.jax.monitors.gloo_progress import XLA_THREAD_PREFIX
 from meshcut.compiler import Options, compile_function
 from meshcut.errors import MeshcutError
-from meshcut.hardware import TARGETS
+from meshcut.hardware.catalogue import TARGETS
+from meshcut.hardware.target import Link, Target
 from meshcut.runtime import LocalPool
 from meshcut.runtime.protocol import events
 from meshcut.runtime.protocol.alone import LoneMesh
 from meshcut.runtime.protocol.calls import Order, OrderArrived
 from meshcut.runtime.protocol.messages import HasState, Heartbeat, Ready
-from meshcut.target import Link, Target
-from meshcut.threads import HELPER_PREFIX, ThreadState, thread_states
+from meshcut.system.threads import HELPER_PREFIX, ThreadState, thread_states
 from tests.runtime.commands import ABORT_BOUND_S, eventually
 from tests.runtime.diverging_job import spin
 
@@ -297,7 +297,7 @@ def test_a_call_survives_ctrl_z_while_one_worker_waits_for_another():
 
 DAMAGE_AND_THEN_STALL = """
 import socket, threading
-from meshcut.backends.xla import gloo_client
+from meshcut.backends.jax import gloo_client
 
 def forward(source, target, passed=0):
     while passed < 1 << 20 and (data := bytearray(source.recv(1 << 16))):
@@ -423,7 +423,7 @@ def test_xla_loads_code_on_threads_whose_work_counts_as_progress():
 
 
 def test_a_load_that_hangs_is_found(in_workers):
-    in_workers("import time, meshcut.backends.xla.gloo_client as c\nc.GlooClient.load = lambda *_: time.sleep(100)")
+    in_workers("import time, meshcut.backends.jax.gloo_client as c\nc.GlooClient.load = lambda *_: time.sleep(100)")
     with LocalPool("jax") as workers, pytest.raises(MeshcutError, match="No worker can go on"):
         workers.load(bundle_of("jax", jnp.sum))
 
@@ -446,7 +446,7 @@ def test_workers_that_are_slow_to_find_each_other_are_not_deadlocked(in_workers)
 def test_a_worker_that_hangs_before_it_joins_the_others_is_found(in_workers):
     """So the coordination service must send nothing while the others wait."""
     in_workers(
-        "import time, meshcut.backends.xla.device as d\n"
+        "import time, meshcut.backends.jax.device as d\n"
         "join = d.join_group\n"
         "d.join_group = lambda place, rank, *rest: time.sleep(100) if rank else join(place, rank, *rest)"
     )

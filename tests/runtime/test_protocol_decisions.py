@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Placement, Retained, Save
+from meshcut.commits import Placement, Retained, Save
 from meshcut.runtime.protocol import Agent, Coordinator, CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m

@@ -11,15 +11,15 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from meshcut import checkpoint, runtime
-from meshcut.backends.cpu import determinism
-from meshcut.checkpoint.failures import Compacted
+from meshcut import commits, runtime
+from meshcut.backends.native import determinism
+from meshcut.commits.failures import Compacted
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.job.weights import Weights
 from meshcut.runtime.launch.data_check import DataCheck
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import record_run
-from meshcut.weights import Weights
 from tests.runtime.commands import files_of
 
 JOB = """
@@ -146,7 +146,7 @@ def test_the_source_that_is_frozen_is_the_one_that_was_run(tmp_path, monkeypatch
         sys.modules.pop("edited_helper", None)
     texts = {entry.path: entry.content for entry in code.entries}
     assert (texts[code.job_file].decode(), texts[code.modules["edited_helper"]]) == (text, b"SIZE = 1\n")
-    assert checkpoint.open_log(tmp_path / "run").run is None
+    assert commits.open_log(tmp_path / "run").run is None
 
 
 def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_after_a_commit(training):
@@ -155,7 +155,7 @@ def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_a
     plain, warm = prepare(training), prepare(replace(training, init_from=str(weights)))
     assert plain.run.key != warm.run.key
     record_run(training, Cluster(), warm)
-    (log := checkpoint.open_log(training.run_dir)).begin_generation("a leader")
+    (log := commits.open_log(training.run_dir)).begin_generation("a leader")
     log.commit(1, [0] * warm.run.schema.mesh.size)
     later = prepare(training).program
     assert (later.id, later.weights.sources) == (warm.program.id, (Weights(weights),))
@@ -163,7 +163,7 @@ def test_the_weights_to_start_from_are_part_of_the_run_and_of_its_program_even_a
 
 def forge(training: Training, **fields) -> None:
     """Changes the run's record, as someone could who can write to its log."""
-    log = checkpoint.open_log(training.run_dir)
+    log = commits.open_log(training.run_dir)
     log.begin_generation("forger", "")
     log.record_run(msgspec.structs.replace(log.run, **fields), None)
 
@@ -182,8 +182,8 @@ def test_the_log_gives_the_compiler_no_option(training, monkeypatch):
 def test_the_log_cannot_name_a_private_file_as_the_weights(training):
     weights = Path(training.run_dir).with_name("private.safetensors")
     save_file({"w": np.zeros((16, 64, 64), np.float32)}, weights)
-    called = checkpoint.open_log(training.run_dir).run.invocation
-    named = checkpoint.InitialWeights((Weights(weights),), arrays={}, stamps={})
+    called = commits.open_log(training.run_dir).run.invocation
+    named = commits.InitialWeights((Weights(weights),), arrays={}, stamps={})
     forge(training, invocation=msgspec.structs.replace(called, weights=named))
     with pytest.raises(BadInput, match="give --init-from again"):
         prepare(training)
@@ -192,6 +192,6 @@ def test_the_log_cannot_name_a_private_file_as_the_weights(training):
 def test_a_command_is_not_refused_because_the_log_was_compacted_while_it_built_the_job(training):
     overtaken = [Compacted("The run has gone on."), mock.DEFAULT]
     with mock.patch("meshcut.runtime.launch.prepare.DataCheck", wraps=DataCheck, side_effect=overtaken) as check:
-        assert prepare(training).run.key == checkpoint.open_log(training.run_dir).run.key
+        assert prepare(training).run.key == commits.open_log(training.run_dir).run.key
     stale, fresh = (call.args[-1] for call in check.call_args_list)
     assert fresh is not stale

@@ -9,9 +9,10 @@ import jax
 import numpy as np
 import pytest
 
-from meshcut import checkpoint, rpc
+from meshcut import rpc
+from meshcut.commits import read_saved
 from meshcut.job import named_leaves
-from tests.checkpoint.support import meshcut
+from tests.commits.support import meshcut
 from tests.runtime import job as job_file
 from tests.runtime.commands import JOB, Command, eventually, train
 from tests.support.ports import free_ports
@@ -74,7 +75,7 @@ def assert_matches_one_device(run_dir, steps: int) -> None:
     state, step = jax.jit(job.init)(jax.random.key(0)), jax.jit(job.step)
     for number in range(steps):
         state, _ = step(state, job.batch(number))
-    with checkpoint.read_saved(run_dir) as saved:
+    with read_saved(run_dir) as saved:
         assert saved.read_whole("count") == steps
         for name, wanted in named_leaves(state["weights"]).items():
             np.testing.assert_allclose(saved.read_whole(f"weights/{name}"), wanted, atol=1e-4)

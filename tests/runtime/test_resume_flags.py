@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from meshcut import checkpoint
+from meshcut import commits
+from meshcut.hardware.target import Link, Target
 from meshcut.runtime.launch.prepare import prepare_run
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.run_record import record_run
-from meshcut.target import Link, Target
 from tests.runtime.commands import JOB, STEPS, eventually, train
 from tests.runtime.test_wrong_directory import Machines
 
@@ -22,7 +22,7 @@ def test_a_resume_keeps_saving_and_evaluating_as_before_until_it_is_told_otherwi
         with train(tmp_path, *arguments, mesh="data=1,model=1", steps=steps) as run:
             run.result()
             evaluated[:] = [event["step"] for event in run.events("eval")]
-        return [commit.step for commit in checkpoint.open_log(tmp_path).commits]
+        return [commit.step for commit in commits.open_log(tmp_path).commits]
 
     evaluated: list[int] = []
     assert kept_after(6, "--keep", 0, "--commit-every", 2, "--eval-every", 3) == [2, 4, 6]
@@ -41,7 +41,7 @@ def test_only_a_resume_for_other_machines_is_told_that_the_plan_was_not_made_for
         record_run(training, Cluster(), prepare_run(training, Cluster(), training.job_source, notes.append))
         return [note for note in notes if "keeps the plan" in note]
 
-    assert not notes_for(2) and checkpoint.open_log(tmp_path).run.target.inner_axis
+    assert not notes_for(2) and commits.open_log(tmp_path).run.target.inner_axis
     assert not notes_for(2)
     assert notes_for(4)
 
@@ -55,7 +55,7 @@ def test_a_run_that_ended_before_its_first_commit_still_starts_from_its_weights(
         run.await_event("step")
     with train(tmp_path / "run", *job, mesh="data=1,model=1", steps=1) as run:
         run.result()
-    with checkpoint.read_saved(tmp_path / "run") as reader:
+    with commits.read_saved(tmp_path / "run") as reader:
         np.testing.assert_array_equal(reader.read_whole("weights/up"), weights)
 
 
@@ -70,4 +70,4 @@ def test_a_leader_ships_the_program_under_the_policy_in_the_log(tmp_path, slowly
         hurry.touch()
         assert stale.result()["state_digest"] == undisturbed["state_digest"]
         assert stale.events("eval")[-1]["step"] == STEPS
-    assert first in [commit.step for commit in checkpoint.open_log(tmp_path / "run").commits]
+    assert first in [commit.step for commit in commits.open_log(tmp_path / "run").commits]

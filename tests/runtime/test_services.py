@@ -14,9 +14,9 @@ from unittest import mock
 import msgspec
 import pytest
 
-from meshcut import checkpoint, rpc
-from meshcut.checkpoint import open_log
-from meshcut.checkpoint.shards import shard_file
+from meshcut import commits, rpc
+from meshcut.commits import open_log
+from meshcut.commits.shards import shard_file
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
 from meshcut.runtime.config import (
@@ -29,7 +29,7 @@ from meshcut.runtime.config import (
     PackedProgram,
     Welcome,
 )
-from meshcut.runtime.os import processes
+from meshcut.runtime.history import events, summary
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Done, Signals, StopRequest, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig
@@ -40,8 +40,8 @@ from meshcut.runtime.services.agent import AgentService
 from meshcut.runtime.services.coordinator import CoordinatorService
 from meshcut.runtime.services.log_requests import answer
 from meshcut.runtime.services.mirroring import CoordinatorMirrors, mirror_events
-from meshcut.runtime.telemetry import events, summary
-from tests.checkpoint.support import run_of, small_schema, start_run
+from meshcut.system import processes
+from tests.commits.support import run_of, small_schema, start_run
 
 
 async def next_of(channel: rpc.Channel, kind: type):
@@ -98,7 +98,7 @@ def test_the_agent_of_a_command_that_may_yet_be_refused_works_only_for_the_same_
                 if isinstance(message, Hello):
                     greetings.append(run_dir.exists())
                     request = "same" if len(greetings) > 2 else "other"
-                    channel.send(Welcome(checkpoint.Identity("ab", 0, "", "name"), request=request))
+                    channel.send(Welcome(commits.Identity("ab", 0, "", "name"), request=request))
                 elif not joined.done():
                     joined.set_result(greetings[:3])
 
@@ -124,7 +124,7 @@ def test_a_fetch_from_a_leader_that_went_silent_does_not_hold_up_the_next(tmp_pa
             """Neither ever sends the program. The second takes over once the first has been asked for it."""
             async for message in channel:
                 if isinstance(message, Hello):
-                    channel.send(Welcome(checkpoint.Identity("ab", 0, "", "name"), numerics={}))
+                    channel.send(Welcome(commits.Identity("ab", 0, "", "name"), numerics={}))
                 elif isinstance(message, FetchProgram):
                     asked[index].set()
                 elif index == asked[0].is_set():
@@ -241,7 +241,7 @@ def lead(run_dir, requests, others=()) -> list[tuple]:
         setup = CoordinatorSetup(config, b"", secret, "here", str(run_dir), Policy(), None, others, welcome)
         with open_listener(rpc.Address()) as listener:
             service, answers = CoordinatorService(setup, listener), []
-            service.feed = lambda event: answers.append((event, checkpoint.Shards(run_dir).log_extent()))
+            service.feed = lambda event: answers.append((event, commits.Shards(run_dir).log_extent()))
             service._log._cleanup_thread.submit(released.wait)
             for request in (s.BeginGeneration("", True), *requests):
                 await service._ask_log(request)
@@ -305,13 +305,13 @@ def test_a_commit_is_noted_on_disk_before_it_is_reported(tmp_path):
 def test_a_leader_that_sleeps_after_a_commit_reports_it_only_if_it_still_leads(
     tmp_path, monkeypatch, is_replaced, kind
 ):
-    def commit_and_sleep(*arguments, commit=checkpoint.CommitLog.commit):
+    def commit_and_sleep(*arguments, commit=commits.CommitLog.commit):
         commit(*arguments)
         if is_replaced:
             open_log(tmp_path).begin_generation("successor")
         time.sleep(0.3)
 
-    monkeypatch.setattr(checkpoint.CommitLog, "commit", commit_and_sleep)
+    monkeypatch.setattr(commits.CommitLog, "commit", commit_and_sleep)
     assert isinstance(lead(tmp_path, [EMPTY_COMMIT], others=(rpc.Address(),))[-1][0], kind)
 
 
@@ -319,7 +319,7 @@ def test_a_leader_that_sleeps_after_a_commit_reports_it_only_if_it_still_leads(
 def test_an_answer_is_dated_before_the_last_look_at_the_log(tmp_path, monkeypatch, request_to_log):
     """A pause may come after that look, and a successor may report later commits during it."""
     looked_at = []
-    monkeypatch.setattr(checkpoint.CommitLog, "confirm_lead", lambda _: looked_at.append(time.time()))
+    monkeypatch.setattr(commits.CommitLog, "confirm_lead", lambda _: looked_at.append(time.time()))
     answered, _ = lead(tmp_path, [request_to_log], others=(rpc.Address(),))[-1]
     assert looked_at[0] <= answered.log.led_at <= looked_at[1]
 
@@ -373,8 +373,8 @@ def test_coordinators_that_resume_mirror_only_what_is_new_and_refill_an_empty_di
         events.append_lines(folders[0], b"".join(lines))
         listeners, services = [open_listener(rpc.Address()) for _ in folders], []
         for folder, listener, other in zip(folders, listeners, listeners[::-1], strict=True):
-            config, etcd = CoordinatorConfig("program", (0,), 10, num_coordinators=2), checkpoint.Etcd((), "run")
-            rest = Policy(), etcd, (rpc.Address(*other.getsockname()),), Welcome(checkpoint.Identity("", 0, "", "run"))
+            config, etcd = CoordinatorConfig("program", (0,), 10, num_coordinators=2), commits.Etcd((), "run")
+            rest = Policy(), etcd, (rpc.Address(*other.getsockname()),), Welcome(commits.Identity("", 0, "", "run"))
             setup = CoordinatorSetup(config, b"", secret, folder.name, str(folder), *rest)
             services.append(CoordinatorService(setup, listener))
         answer = events.encode_event("waiting", {})
@@ -437,7 +437,7 @@ def test_no_agent_hears_of_a_move_before_it_is_recorded_unless_the_disk_is_stuck
 
 
 def test_a_command_whose_log_is_in_etcd_needs_no_room_on_its_own_disk(tmp_path, monkeypatch):
-    log, etcd = start_run(tmp_path / "elsewhere", small_schema()), checkpoint.Etcd(("http://etcd:2379",), "run")
-    monkeypatch.setattr(checkpoint.Disk, "create", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
-    monkeypatch.setattr(checkpoint.Shards, "claim", lambda _: None)
-    checkpoint.storage_of(tmp_path / "full", etcd).claim(log.identity)
+    log, etcd = start_run(tmp_path / "elsewhere", small_schema()), commits.Etcd(("http://etcd:2379",), "run")
+    monkeypatch.setattr(commits.Disk, "create", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+    monkeypatch.setattr(commits.Shards, "claim", lambda _: None)
+    commits.storage_of(tmp_path / "full", etcd).claim(log.identity)

@@ -11,7 +11,7 @@ import jax
 import numpy as np
 import pytest
 
-from meshcut import checkpoint
+from meshcut import commits
 from tests.runtime import scheduled_job
 from tests.runtime.commands import eventually, files_of, train
 
@@ -42,7 +42,7 @@ def test_a_run_recovers_and_resumes_across_changes_and_sees_no_token_twice(tmp_p
     state = job.init(jax.random.key(0))
     for number in range(18):
         state, _ = jax.jit(job.step)(state, jax.tree.map(np.asarray, job.batch(number)))
-    with checkpoint.read_saved(tmp_path / "undisturbed") as saved:
+    with commits.read_saved(tmp_path / "undisturbed") as saved:
         np.testing.assert_allclose(saved.read_whole("embed"), state["embed"], atol=1e-5)
         assert np.array_equal(saved.read_whole("seen"), state["seen"]) and state["seen"].max() == 1
 

@@ -11,12 +11,12 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.protocol.messages import Slot
 from meshcut.runtime.services.slots import OTHER_BYTES, expected_fill_s
 from meshcut.runtime.worker.slots import SlotLost, SlotWriter, read_slot
 from meshcut.runtime.worker.snapshot import hash_blocks
 from meshcut.system.memory import limits_of
+from meshcut.system.processes import MemoryFile
 from tests.runtime import job
 from tests.runtime.commands import eventually, train
 

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 import meshcut
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.report.dashboard import MOST_WAITING, Dashboard
 from meshcut.report.run_metrics import RunMetrics
 from tests.weights.support import holding
@@ -24,7 +24,7 @@ def blocking_observer(run_dir, fault):
         if event["event"] == "step" and not found:
             fault()
             deadline = time.monotonic() + 60
-            while not (latest := checkpoint.open_log(run_dir).latest) and time.monotonic() < deadline:
+            while not (latest := commits.open_log(run_dir).latest) and time.monotonic() < deadline:
                 time.sleep(0.1)
             found.append(latest)
 

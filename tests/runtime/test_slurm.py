@@ -10,11 +10,11 @@ import time
 import psutil
 import pytest
 
-from meshcut.checkpoint import open_log
+from meshcut.commits import open_log
 from meshcut.deploy.slurm.commands import ask_slurm, job_name, job_state, queued_jobs
 from meshcut.deploy.slurm.job import SETTLE_S
 from meshcut.runtime import read_events
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import assert_no_credentials
 from tests.runtime.commands import ABORT_BOUND_S, JOB, STEPS, eventually, is_gone
 from tests.runtime.test_audited_resume import JOB as AUDITED_JOB

@@ -29,8 +29,8 @@ from meshcut.deploy.slurm.node import EXIT_PATIENCE_S
 from meshcut.deploy.slurm.submitted import Submitted
 from meshcut.errors import MeshcutError
 from meshcut.runtime import TrainResult, read_events
-from tests.checkpoint.etcd_cluster import TrialCluster
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.etcd_cluster import TrialCluster
+from tests.commits.support import meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, eventually, is_gone
 from tests.support.needs import needs_etcd, needs_slurm
 from tests.support.slurm import SeparateSlurm
@@ -644,7 +644,7 @@ def test_a_job_trains_the_submitted_text_although_sbatchs_answer_was_lost(tmp_pa
 
 def test_an_allocation_begins_on_a_full_disk(tmp_path, monkeypatch):
     monkeypatch.setattr(allocation, "_ask", lambda _: Mock(restarts=0))
-    monkeypatch.setattr("meshcut.checkpoint.log.files.publish", Mock(side_effect=OSError(errno.ENOSPC, "It is full")))
+    monkeypatch.setattr("meshcut.commits.log.files.publish", Mock(side_effect=OSError(errno.ENOSPC, "It is full")))
     begun = allocation.Allocation(allocation.SubmittedRun(str(tmp_path), 1, None, None), "1", 0, ("a",), False)
     begun.begin()
     assert begun.record_at is None

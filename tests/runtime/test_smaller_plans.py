@@ -9,17 +9,17 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from meshcut import checkpoint, runtime
+from meshcut import commits, runtime
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint.course import Course, Resize
+from meshcut.commits.course import Course, Resize
 from meshcut.errors import BadInput
 from meshcut.runtime.launch.plans import certify_smaller
 from meshcut.runtime.launch.prepare import prepare_run
-from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.other_plans import describe_cost
 from meshcut.runtime.services import plan_keeper
 from meshcut.runtime.services.plan_keeper import PlanKeeper
-from tests.checkpoint.support import run_of
+from meshcut.system.processes import MemoryFile
+from tests.commits.support import run_of
 from tests.simulation.arithmetic import schema
 
 JOB = """
@@ -139,7 +139,7 @@ def test_a_mesh_that_a_passing_error_left_without_a_plan_gets_one_when_it_is_nee
 
 @pytest.mark.parametrize("goes_back", [True, False])
 def test_a_resize_shares_the_fate_of_a_proposed_rollback(tmp_path, goes_back):
-    log, own = checkpoint.open_log(tmp_path), {"data": 4}
+    log, own = commits.open_log(tmp_path), {"data": 4}
 
     def go_on(step: int, workers: int) -> None:
         course = log.as_proposed().run.course
@@ -155,7 +155,7 @@ def test_a_resize_shares_the_fate_of_a_proposed_rollback(tmp_path, goes_back):
     go_on(5, 2)
     log.roll_back() if goes_back else log.withdraw_proposal()
 
-    log = checkpoint.open_log(tmp_path)
+    log = commits.open_log(tmp_path)
     assert log.run.course.resizes == ((5, {"data": 2}) if goes_back else (10, {"data": 3}),)
     assert (log.checkpoint().schema.mesh.size, log.checkpoint().batch_mesh.size) == (4 if goes_back else 3, 4)
 

@@ -5,15 +5,15 @@ import subprocess
 import sys
 from unittest.mock import MagicMock, Mock
 
-from meshcut.checkpoint import Checkpoint, Commit, SavedLeaf, Schema
+from meshcut.commits import Checkpoint, Commit, SavedLeaf, Schema
 from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.runtime.worker.state_loader import StateLoader
 from meshcut.sharding import Mesh, Sharding
 
 SCRIPT = """
 import ctypes
-from meshcut.checkpoint import SavedLeaf, Schema
-from meshcut.runtime.os.processes import memory_bytes
+from meshcut.commits import SavedLeaf, Schema
+from meshcut.system.processes import memory_bytes
 from meshcut.runtime.worker import snapshot
 from meshcut.sharding import Mesh, Sharding
 

@@ -13,7 +13,7 @@ import time
 import pytest
 
 from checker.lab import shim, threads
-from meshcut.checkpoint import Disk
+from meshcut.commits import Disk
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from tests.runtime.commands import ABORT_BOUND_S, RANKS, eventually, train
 

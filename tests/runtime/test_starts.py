@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from meshcut import rpc
-from meshcut.checkpoint import Commit, Machine, Placement, Save
+from meshcut.commits import Commit, Machine, Placement, Save
 from meshcut.rpc import frames
 from meshcut.runtime.config import FetchCommits
 from meshcut.runtime.protocol import messages as m

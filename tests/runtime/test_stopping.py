@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.checkpoint.etcd_cluster import TrialCluster
+from tests.commits.etcd_cluster import TrialCluster
 from tests.runtime.commands import JOB, eventually, train
 from tests.support.ports import free_ports
 

@@ -13,8 +13,8 @@ from meshcut.errors import BadInput
 from meshcut.rpc import Secret
 from meshcut.runtime.launch.survival import Exposure, refuse_unless_survivable
 from meshcut.runtime.protocol.policy import Policy
-from tests.checkpoint.etcd_cluster import TrialCluster
-from tests.checkpoint.support import meshcut, meshcut_json
+from tests.commits.etcd_cluster import TrialCluster
+from tests.commits.support import meshcut, meshcut_json
 from tests.runtime.commands import JOB, Command, eventually, train
 from tests.support.needs import needs_etcd
 from tests.support.ports import free_ports
@@ -48,7 +48,7 @@ def test_survive_brings_its_copies_only_when_it_changes():
 
 
 def test_python_refuses_several_machines_with_no_room_and_changes_nothing(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text("from meshcut.checkpoint import Disk\nDisk.free_bytes = lambda *_: 10")
+    (tmp_path / "sitecustomize.py").write_text("from meshcut.commits import Disk\nDisk.free_bytes = lambda *_: 10")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     several = {"listen": f"127.0.0.1:{free_ports(1)}", "secret_file": tmp_path / "secret", "workers": 1}
     options = {"mesh": {"data": 2, "model": 1}, "steps": 1, "run_dir": tmp_path / "run"}

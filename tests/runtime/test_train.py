@@ -9,7 +9,7 @@ import psutil
 import pytest
 import safetensors.numpy
 
-from meshcut import checkpoint, runtime
+from meshcut import commits, runtime
 from meshcut.errors import MeshcutError
 from meshcut.job import JobSpec, load_job
 from tests.runtime.commands import JOB, STEPS, eventually, files_of, is_gone, train
@@ -19,7 +19,7 @@ pytestmark = pytest.mark.processes
 
 
 def saved(run_dir, name: str) -> np.ndarray:
-    with checkpoint.read_saved(run_dir) as reader:
+    with commits.read_saved(run_dir) as reader:
         return reader.read_whole(name)
 
 
@@ -42,7 +42,7 @@ def test_training_from_python_matches_one_device_and_reports_as_promised(tmp_pat
     assert (steps_of("step"), steps_of("commit"), steps_of("abort")) == ([1, 2, 3, 4, 5, 6, 7], [3, 6, 7], [])
     assert [event["metrics"]["count"] for event in seen if event["event"] == "eval"] == [4, 7]
     assert seen[1:] == runtime.read_events(tmp_path)
-    assert [save.step for save in checkpoint.Shards(tmp_path).saves()] == [3, 6, 7]
+    assert [save.step for save in commits.Shards(tmp_path).saves()] == [3, 6, 7]
     assert result.measured_sent_bytes == result.sent_bytes
     assert result.measured_process_bytes <= result.process_bytes
 
@@ -136,7 +136,7 @@ def test_a_bad_batch_ends_the_run_with_the_work_before_it_committed(tmp_path, se
 def test_damaged_shards_are_named_and_going_back_is_explicit(tmp_path, undisturbed):
     with train(tmp_path, "--commit-every", 5, steps=10) as run:
         run.result()
-    shards = checkpoint.Shards(tmp_path)
+    shards = commits.Shards(tmp_path)
     missing, corrupt = (shards.path(shards.saves()[-1], rank) for rank in (1, 2))
     missing.unlink()
     corrupt.write_bytes(corrupt.read_bytes()[:-4] + b"oops")

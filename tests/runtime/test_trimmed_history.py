@@ -1,9 +1,9 @@
 """A temporary history gives up what has been uploaded, and no follower misses a line or sees one twice."""
 
+from meshcut.runtime.history.events import append_lines, encode_event, events_path, read_events
+from meshcut.runtime.history.trimming import KEPT_BYTES, allow_trimming, trim
+from meshcut.runtime.history.writer import EventWriter
 from meshcut.runtime.launch.reporter import Reporter
-from meshcut.runtime.telemetry.events import append_lines, encode_event, events_path, read_events
-from meshcut.runtime.telemetry.trimming import KEPT_BYTES, allow_trimming, trim
-from meshcut.runtime.telemetry.writer import EventWriter
 
 LINES = [encode_event("step", {"step": step, "metrics": {"x": [0] * 2000}}) for step in range(1, 601)]
 

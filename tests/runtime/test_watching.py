@@ -14,11 +14,11 @@ from jax.sharding import PartitionSpec as P
 from PIL import Image
 
 import meshcut as api
-from meshcut import media
 from meshcut.backends.executable import Leaf
-from meshcut.cloud.bucket import Bucket
-from meshcut.runtime.telemetry.usage import count_tokens
-from tests.checkpoint.support import meshcut, meshcut_json
+from meshcut.metrics import media
+from meshcut.runtime.history.usage import count_tokens
+from meshcut.storage.cloud.bucket import Bucket
+from tests.commits.support import meshcut, meshcut_json
 from tests.runtime import watched_job
 from tests.runtime.commands import Command, eventually, train
 from tests.runtime.test_monitoring import scrape, tensorboard_values

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from tests.runtime.commands import STEPS, Command, eventually, files_of, train
 from tests.support.ports import free_ports
 
@@ -40,7 +40,7 @@ def point(link: Path, target: Path) -> None:
 
 
 def assert_is_whole(run_dir: Path) -> None:
-    with checkpoint.read_saved(run_dir) as reader:
+    with commits.read_saved(run_dir) as reader:
         reader.verify()
 
 

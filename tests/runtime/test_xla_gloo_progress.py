@@ -15,13 +15,13 @@ import numpy as np
 import pytest
 
 from meshcut import _gloo
-from meshcut.backends.xla.device import is_communication_failure
-from meshcut.backends.xla.monitors import gloo_progress
-from meshcut.backends.xla.monitors.gloo_progress import GlooProgress
+from meshcut.backends.jax.device import is_communication_failure
+from meshcut.backends.jax.monitors import gloo_progress
+from meshcut.backends.jax.monitors.gloo_progress import GlooProgress
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.rpc.tcp import TcpInfo
 from meshcut.runtime.protocol import Timing
-from meshcut.threads import ThreadState
+from meshcut.system.threads import ThreadState
 from tests.runtime.commands import eventually
 from tests.support.ports import free_ports
 

@@ -6,9 +6,9 @@ import math
 import numpy as np
 import pytest
 
+from meshcut.hardware.target import Target
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer, Window, collective_plan, num_shards
 from meshcut.sharding.machine_traffic import leaving_elements
-from meshcut.target import Target
 from tests.support.transfers import all_shardings
 
 MESH = Mesh.of({"data": 512, "model": 8})

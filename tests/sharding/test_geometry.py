@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from meshcut.errors import BadInput
+from meshcut.hardware.target import Target
 from meshcut.sharding import (
     Kind,
     Mesh,
@@ -19,7 +20,6 @@ from meshcut.sharding import (
     describe_sub_axes,
     num_shards,
 )
-from meshcut.target import Target
 
 MESH = Mesh.of({"x": 2, "y": 3, "z": 2})
 X, Y, Z = MESH.sub_axes

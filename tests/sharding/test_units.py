@@ -1,6 +1,6 @@
 import pytest
 
-from meshcut.units import describe_at_least, parse_bytes
+from meshcut.support.units import describe_at_least, parse_bytes
 
 
 @pytest.mark.parametrize(

@@ -8,10 +8,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from meshcut import checkpoint
-from meshcut.checkpoint.shards import reuse, shard_file
+from meshcut import commits
+from meshcut.commits.shards import reuse, shard_file
 from meshcut.sharding import Mesh
-from tests.checkpoint.support import leaf
+from tests.commits.support import leaf
 
 SLOW_WORDS = reuse.MIN_BYTES // 4
 
@@ -27,11 +27,11 @@ def advance(own: int, total: int) -> int:
 
 
 @functools.cache
-def schema(ranks: int, periods: tuple[int, ...] = ()) -> checkpoint.Schema:
+def schema(ranks: int, periods: tuple[int, ...] = ()) -> commits.Schema:
     """Returns the schema with which the state is saved."""
     mesh = Mesh.of({"data": ranks})
     slow = (leaf(mesh, f"slow{index}", (ranks, SLOW_WORDS), "uint32", "data") for index in range(len(periods)))
-    return checkpoint.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data"), *slow])
+    return commits.Schema.of(mesh, [leaf(mesh, "state", (ranks,), "uint32", "data"), *slow])
 
 
 def slow_blocks(periods: tuple[int, ...], rank: int, step: int) -> list[np.ndarray]:
@@ -70,8 +70,8 @@ def digest(ranks: int, step: int) -> str:
 @functools.cache
 def digest_of(state: tuple[int, ...]) -> str:
     mesh = Mesh.of({"data": 1})
-    whole = checkpoint.Schema.of(mesh, [leaf(mesh, "state", (len(state),), "uint32")])
-    return checkpoint.digest.to_text(checkpoint.digest.partial_digest(whole, 0, [np.array(state, np.uint32)]))
+    whole = commits.Schema.of(mesh, [leaf(mesh, "state", (len(state),), "uint32")])
+    return commits.digest.to_text(commits.digest.partial_digest(whole, 0, [np.array(state, np.uint32)]))
 
 
 @dataclass

@@ -12,10 +12,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshcut.backends.self_test import CPU_ANSWER
-from meshcut.checkpoint import Checkpoint, Damaged, Reader, Save, SaveFailed, Unreachable, digest
-from meshcut.checkpoint.failures import DiskFull
-from meshcut.checkpoint.shards.confirmation import Confirmation
-from meshcut.checkpoint.shards.reuse import ShardWriter
+from meshcut.commits import Checkpoint, Damaged, Reader, Save, SaveFailed, Unreachable, digest
+from meshcut.commits.failures import DiskFull
+from meshcut.commits.shards.confirmation import Confirmation
+from meshcut.commits.shards.reuse import ShardWriter
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m

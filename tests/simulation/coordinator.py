@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -35,7 +35,7 @@ class CoordinatorProcess(Process):
         self._routes: dict[str, Connection] = {}
         self._serials: dict[str, int] = {}
         self._shards = machine.open_shards()
-        self._log: checkpoint.CommitLog | None = None
+        self._log: commits.CommitLog | None = None
         self._proposal_at = self.world.proposal_at
         self.later(0, self.tick)
         self._wished_program = self._line = None
@@ -107,9 +107,9 @@ class CoordinatorProcess(Process):
                 ask = SimulatedPeers(self.machine).ask_all
                 result = check_copies(self._log, request, ask, lambda: self.core.phase is Phase.RUNNING)
             result = result or answer(self._log, request, self.machine.name, None, self._proposal_at)
-        except checkpoint.Fenced:
+        except commits.Fenced:
             result = s.Fenced()
-        except (checkpoint.LogUnavailable, OSError) as error:
+        except (commits.LogUnavailable, OSError) as error:
             result = s.LogFailed(str(error))
         if isinstance(result, s.GenerationBegun) and request.takeover:
             self.world.last_leader = self.machine
@@ -127,7 +127,7 @@ class CoordinatorProcess(Process):
             try:
                 log = self.world.open_log() if self.core.phase is Phase.STANDBY else None
                 latest, ended = (log.latest, end_since(log, self._config.log_length_at_start)) if log else (None, None)
-            except checkpoint.LogUnavailable:
+            except commits.LogUnavailable:
                 continue
             if ended and not self.core.hears_of_hand_over:
                 self.later(0, self.feed, m.Finish(self.world.PROGRAM, ended))

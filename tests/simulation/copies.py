@@ -8,11 +8,11 @@ import greenlet
 from msgspec.structs import replace
 
 from meshcut import rpc
-from meshcut.checkpoint import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
-from meshcut.checkpoint.failures import BadCopy, CopyRefused, SaveFailed, Unreachable, UnreadableCopy
-from meshcut.checkpoint.replication.hand_over import hand_over, held_shards
-from meshcut.checkpoint.replication.recount import Answer
-from meshcut.checkpoint.shards import peers
+from meshcut.commits import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
+from meshcut.commits.failures import BadCopy, CopyRefused, SaveFailed, Unreachable, UnreadableCopy
+from meshcut.commits.replication.hand_over import hand_over, held_shards
+from meshcut.commits.replication.recount import Answer
+from meshcut.commits.shards import peers
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Cause, Fault
 from tests.simulation.kernel import park, sleep

@@ -4,10 +4,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import events as s
-from tests.checkpoint.support import Node
+from tests.commits.support import Node
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import ChildProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
@@ -168,7 +168,7 @@ def restart_command(strike: Strike) -> None:
     command.machine = strike.machine
 
     def record_run() -> None:
-        with suppress(checkpoint.LogUnavailable, checkpoint.Fenced):
+        with suppress(commits.LogUnavailable, commits.Fenced):
             log = world.open_log()
             log.begin_generation(ADMISSION)
             log.record_run(world.run_record())
@@ -183,7 +183,7 @@ def read_status(strike: Strike) -> None:
     reader.machine = strike.machine
 
     def read() -> None:
-        with suppress(checkpoint.LogUnavailable):
+        with suppress(commits.LogUnavailable):
             if latest := world.open_log().latest:
                 world.operator.later(0, world.oracle.committed, latest.step, latest.digest)
 

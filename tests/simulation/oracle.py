@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from meshcut.checkpoint import Commit, Damaged, Reader, Save, Shards
-from meshcut.checkpoint.log import entries
+from meshcut.commits import Commit, Damaged, Reader, Save, Shards
+from meshcut.commits.log import entries
 from meshcut.job.hashes import Chain, hash_of_batch
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m

@@ -10,16 +10,16 @@ from random import Random
 import msgspec
 import numpy as np
 
-from meshcut.checkpoint import Commit, Reader, Save, SaveFailed, Schema, digest
-from meshcut.checkpoint.course import StoredPlan
-from meshcut.checkpoint.failures import DiskFull
-from meshcut.checkpoint.shards.reuse import ShardWriter
+from meshcut.commits import Commit, Reader, Save, SaveFailed, Schema, digest
+from meshcut.commits.course import StoredPlan
+from meshcut.commits.failures import DiskFull
+from meshcut.commits.shards.reuse import ShardWriter
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.plans import Plan, plan_of
 from meshcut.sharding import Mesh, ceil_div
-from tests.checkpoint.support import leaf
+from tests.commits.support import leaf
 from tests.simulation import arithmetic, faults, schedules
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import WorkerProcess

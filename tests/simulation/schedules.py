@@ -6,9 +6,9 @@ from dataclasses import dataclass, field, replace
 from random import Random
 from unittest import mock
 
-from meshcut.checkpoint import retries
-from meshcut.checkpoint.log import compaction
-from meshcut.checkpoint.shards import reader
+from meshcut.commits import retries
+from meshcut.commits.log import compaction
+from meshcut.commits.shards import reader
 from tests.simulation import faults, kernel, lasting_faults
 from tests.simulation.agent import AgentProcess
 from tests.simulation.children import LoaderProcess, WorkerProcess

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING
 
 import greenlet
 
-from meshcut import checkpoint
-from tests.checkpoint.support import FragileDisk, Node
+from meshcut import commits
+from tests.commits.support import FragileDisk, Node
 from tests.simulation.kernel import Process, current_process, sleep
 from tests.simulation.oracle import Violation
 
@@ -140,11 +140,11 @@ class SimulatedEtcd:
             world.operator.later(lands_in_s, self._land, index, data)
             sleep(min(lands_in_s, 0.1) if fails else min(lands_in_s, ETCD_TIMEOUT_S))
             if fails or lands_in_s > ETCD_TIMEOUT_S:
-                raise checkpoint.LogUnavailable("etcd does not answer")
+                raise commits.LogUnavailable("etcd does not answer")
         else:
             self._land(index, data)
         if before_write(world):
-            raise checkpoint.LogUnavailable("etcd's answer was lost")
+            raise commits.LogUnavailable("etcd's answer was lost")
         return self.entries.get(index) is data
 
     def read(self, index: int) -> bytes | None:
@@ -167,7 +167,7 @@ class SimulatedEtcd:
         deadline = process.kernel.now + ETCD_TIMEOUT_S
         while self.down or not self._world.network.connects(process.machine.name, "etcd"):
             if process.kernel.now >= deadline:
-                raise checkpoint.LogUnavailable("etcd does not answer")
+                raise commits.LogUnavailable("etcd does not answer")
             sleep(1.0)
 
 
@@ -200,7 +200,7 @@ class CompactedEtcd(SimulatedEtcd):
         self._reach()
         if fails or self.slow_s:
             self._world.operator.later(self._world.random.uniform(0, 10), self._delete, floor, unneeded)
-            raise checkpoint.LogUnavailable("etcd does not answer")
+            raise commits.LogUnavailable("etcd does not answer")
         self._delete(floor, unneeded)
 
     def _delete(self, floor: int, unneeded: list[int]) -> None:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshcut.checkpoint.shards.shard_file import ShardFile
+from meshcut.commits.shards.shard_file import ShardFile
 from meshcut.runtime.protocol import events as s
 from tests.simulation.agent import BATCHES_AHEAD
 from tests.simulation.children import LoaderProcess

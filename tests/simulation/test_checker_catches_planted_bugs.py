@@ -34,7 +34,7 @@ TRUSTED_REPLICAS = {"for camps in sets.values() if len(camps) > 1]": "for camps 
 
 BUGS = {
     "a commit before its shards are synced": Bug(
-        "checkpoint/disk.py",
+        "commits/disk.py",
         {"disk.sync(file)\n": "replace or disk.sync(file)\n"},
         "single",
         ["power-loss-everywhere"] * 2,
@@ -42,7 +42,7 @@ BUGS = {
         commits_blindly=True,
     ),
     "an unfenced old generation": Bug(
-        "checkpoint/log/log.py",
+        "commits/log/log.py",
         {
             "if winner.writer != self._writer and": "if False and",
             "if successor.writer != self._writer:": "if False:",
@@ -91,7 +91,7 @@ def plant(bug: Bug, source: Path) -> None:
     if bug.commits_blindly:
         edit(source / "meshcut" / "runtime/services/log_keeper.py", BLIND_COMMITS)
     if bug.trusts_replicas:
-        edit(source / "meshcut" / "checkpoint/shards/replicas.py", TRUSTED_REPLICAS)
+        edit(source / "meshcut" / "commits/shards/replicas.py", TRUSTED_REPLICAS)
 
 
 def edit(path: Path, replacements: dict[str, str]) -> None:

@@ -7,7 +7,7 @@ from random import Random
 import msgspec
 import pytest
 
-from meshcut.checkpoint.records import Bar
+from meshcut.commits.records import Bar
 from meshcut.runtime.protocol import repeats
 from meshcut.runtime.protocol.coordinator.bars import Bars
 from meshcut.runtime.protocol.coordinator.corruption import WARY_STEPS

@@ -2,10 +2,10 @@
 
 import pytest
 
-from meshcut.checkpoint import Reader, Shards
+from meshcut.commits import Reader, Shards
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import events as s
-from tests.checkpoint.support import Node
+from tests.commits.support import Node
 from tests.simulation import arithmetic
 from tests.simulation.test_failure_domains import Racks
 from tests.simulation.test_scripted_faults import assert_goes_on

@@ -2,9 +2,9 @@
 
 import pytest
 
-from meshcut.checkpoint import Shards
+from meshcut.commits import Shards
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S
-from tests.checkpoint.support import Node
+from tests.commits.support import Node
 from tests.simulation.network import Condition
 from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
 from tests.simulation.world import Machine

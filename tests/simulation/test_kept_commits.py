@@ -5,15 +5,15 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from meshcut.checkpoint import CommitLog, Damaged, Save, SaveFailed, Shards
-from meshcut.checkpoint.failures import DiskFull
+from meshcut.commits import CommitLog, Damaged, Save, SaveFailed, Shards
+from meshcut.commits.failures import DiskFull
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.gathering import VERIFY_PATIENCE_S
 from meshcut.runtime.protocol.messages import Outcome
-from tests.checkpoint.support import Node
+from tests.commits.support import Node
 from tests.simulation.kernel import sleep
 from tests.simulation.oracle import Oracle, Violation
 from tests.simulation.test_scripted_faults import Scripted

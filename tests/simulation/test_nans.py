@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshcut import checkpoint
+from meshcut.commits import Shards
 from tests.simulation.test_scripted_faults import Scripted
 
 
@@ -15,7 +15,7 @@ def kept_steps(world: Scripted) -> list[int]:
     commits = world.open_log().commits
     for commit in commits:
         for rank in commit.shards:
-            path = checkpoint.Shards(world.run_dir).path(commit.save, rank)
+            path = Shards(world.run_dir).path(commit.save, rank)
             assert any(disk.is_durable(path) for disk in world.disks), f"{path} is lost"
     return [commit.step for commit in commits]
 

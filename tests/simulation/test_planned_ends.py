@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from meshcut.checkpoint import Shards
+from meshcut.commits import Shards
 from meshcut.runtime.protocol import events as s
 from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
 

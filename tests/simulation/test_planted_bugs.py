@@ -6,11 +6,11 @@ import textwrap
 
 import pytest
 
-from meshcut.checkpoint import CommitLog, CopyService, Retained, Shards
-from meshcut.checkpoint.log.files import FileLog
-from meshcut.checkpoint.shards.listing import Listing
-from meshcut.checkpoint.shards.reuse import ShardWriter
-from meshcut.checkpoint.store import FileStore
+from meshcut.commits import CommitLog, CopyService, Retained, Shards
+from meshcut.commits.log.files import FileLog
+from meshcut.commits.shards.listing import Listing
+from meshcut.commits.shards.reuse import ShardWriter
+from meshcut.commits.store import FileStore
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol.agent.process_table import Child
 from meshcut.runtime.protocol.agent.saves import MachineSaves

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshcut.checkpoint import Unreachable
+from meshcut.commits import Unreachable
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.resizing import Resizing

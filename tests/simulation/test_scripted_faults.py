@@ -5,11 +5,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshcut.checkpoint import Damaged, SaveFailed, Shards
+from meshcut.commits import Damaged, SaveFailed, Shards
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.leadership import Phase
 from meshcut.runtime.protocol.messages import Finish, Outcome, OverBound
-from tests.checkpoint.support import Node
+from tests.commits.support import Node
 from tests.simulation import faults
 from tests.simulation.arithmetic import Collective
 from tests.simulation.children import WorkerProcess

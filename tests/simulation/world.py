@@ -7,10 +7,12 @@ from random import Random
 
 import msgspec
 
-from meshcut import checkpoint
-from meshcut.checkpoint.log import entries
-from meshcut.checkpoint.log.files import FileLog, last_entry
+from meshcut import commits
+from meshcut.commits.log import entries
+from meshcut.commits.log.files import FileLog, last_entry
 from meshcut.runtime.config import ADMISSION
+from meshcut.runtime.history.events import encode_event
+from meshcut.runtime.history.known_lines import key_of
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -19,9 +21,7 @@ from meshcut.runtime.protocol.calls import NO_LAST_STEP
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
-from meshcut.runtime.telemetry.events import encode_event
-from meshcut.runtime.telemetry.known_lines import key_of
-from tests.checkpoint.support import Node, run_of
+from tests.commits.support import Node, run_of
 from tests.simulation import arithmetic
 from tests.simulation.agent import AgentProcess
 from tests.simulation.caller import CallerProcess
@@ -140,8 +140,8 @@ class Machine:
         found = [self.coordinator, self.agent, *(self.agent.children.values() if self.agent else ())]
         return [process for process in found if process and process.alive]
 
-    def open_shards(self) -> checkpoint.Shards:
-        return checkpoint.Shards(RUN_DIR, self.disk)
+    def open_shards(self) -> commits.Shards:
+        return commits.Shards(RUN_DIR, self.disk)
 
     def start(self) -> None:
         """Starts whatever should be running and is not, as the command's supervisor or the user would."""
@@ -274,7 +274,7 @@ class World:
         """Returns the id and the last step of the program that a coordinator hands out."""
         return self.PROGRAM, self.setup.last_step
 
-    def run_record(self) -> checkpoint.Run:
+    def run_record(self) -> commits.Run:
         """Returns the record that a command which started now would write, with the policy of its flags."""
         config = self.coordinator_config(0)
         policy = Policy(
@@ -290,7 +290,7 @@ class World:
             shrink_after_s=config.shrink_after_s,
             lifted_bars=config.lifted_bars,
         )
-        invocation = checkpoint.Invocation(msgspec.structs.asdict(policy), {}, "")
+        invocation = commits.Invocation(msgspec.structs.asdict(policy), {}, "")
         return msgspec.structs.replace(run_of(self.schema), invocation=invocation)
 
     def backend(self) -> entries.EntryStore:
@@ -303,8 +303,8 @@ class World:
             return last_entry(lambda folder: self.shared_disk.names(RUN_DIR / "log" / folder)) + 1
         return max(self.etcd.entries, default=-1) + 1
 
-    def open_log(self) -> checkpoint.CommitLog:
-        return checkpoint.CommitLog(self.backend())
+    def open_log(self) -> commits.CommitLog:
+        return commits.CommitLog(self.backend())
 
     def run(self, seconds: float) -> None:
         """Advances simulated time by this much, or until the last step is reported as committed."""

@@ -9,12 +9,12 @@ import numpy as np
 import pytest
 from jax.sharding import PartitionSpec as P
 
+from meshcut.hardware.target import Link, Target
 from meshcut.planner.memory_budget import MemoryBudgetSearch
 from meshcut.planner.solver import Solver
 from meshcut.spmd import timeline
 from meshcut.spmd.lowering import lower
 from meshcut.spmd.timeline import Lane, simulate
-from meshcut.target import Link, Target
 from tests.support.partitioned import problem_of
 
 LAYERS, ROWS, WIDTH = 16, 1 << 16, 1024

@@ -11,11 +11,11 @@ import msgspec
 import numpy as np
 
 from meshcut import _kernels
-from meshcut.backends.cpu import determinism
-from meshcut.backends.cpu.platform import PinnedCpuPlatform
-from meshcut.backends.cpu.runner import Runner
-from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle, Leaf
+from meshcut.backends.native import determinism
+from meshcut.backends.native.platform import PinnedCpuPlatform
+from meshcut.backends.native.runner import Runner
+from meshcut.backends.native.transport.transport import Transport
 
 
 def measure(bundle: Bundle, calls: int = 2, cores: int | None = None) -> dict[str, dict]:

@@ -7,16 +7,16 @@ from typing import Any
 
 import numpy as np
 
-from meshcut.backends.cpu import determinism
-from meshcut.backends.cpu.backend import CpuBackend
 from meshcut.backends.emit import emit
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.backends.interface import DeviceFunction
-from meshcut.backends.xla.virtual import Disturb, poison_padding
+from meshcut.backends.jax.virtual import Disturb, poison_padding
+from meshcut.backends.native import determinism
+from meshcut.backends.native.backend import CpuBackend
+from meshcut.hardware.target import Target
 from meshcut.ir.keys import from_stored, stored_sharding, stored_type, to_stored
 from meshcut.runtime import LocalPool
 from meshcut.spmd import Array, Program
-from meshcut.target import Target
 
 
 @functools.cache

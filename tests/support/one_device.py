@@ -5,14 +5,14 @@ from collections.abc import Callable, Sequence
 import jax
 import numpy as np
 
-from meshcut.backends.cpu import build, determinism
-from meshcut.backends.cpu.backend import CpuBackend
-from meshcut.backends.cpu.runner import Runner
-from meshcut.backends.cpu.transport.transport import Transport
 from meshcut.backends.executable import Bundle, Executable, Leaf
 from meshcut.backends.interface import DeviceFunction, HeldBytes
+from meshcut.backends.native import build, determinism
+from meshcut.backends.native.backend import CpuBackend
+from meshcut.backends.native.runner import Runner
+from meshcut.backends.native.transport.transport import Transport
+from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh, Sharding
-from meshcut.target import Target
 
 MESH, TARGET, BACKEND = Mesh.of({"x": 1}), Target(), CpuBackend()
 

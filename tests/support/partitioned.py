@@ -16,8 +16,9 @@ import jax.numpy as jnp
 import numpy as np
 from jax.sharding import PartitionSpec
 
-from meshcut.backends.xla.virtual import Disturb, VirtualMesh, poison_padding
+from meshcut.backends.jax.virtual import Disturb, VirtualMesh, poison_padding
 from meshcut.frontend.jax.from_jaxpr import import_jaxpr
+from meshcut.hardware.target import Target
 from meshcut.ir import Region, Spec
 from meshcut.ir.keys import to_stored
 from meshcut.jax_compat import KEEPS_NANS
@@ -32,7 +33,6 @@ from meshcut.rules import Strategy, decomposition_for
 from meshcut.sharding import Mesh
 from meshcut.spmd import Program
 from meshcut.spmd.lowering import lower
-from meshcut.target import Target
 from tests.support.reference import call_on_one_device
 from tests.support.strategies import random_strategies
 

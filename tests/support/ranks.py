@@ -6,10 +6,10 @@ from typing import TypeVar
 
 import numpy as np
 
-from meshcut.backends.cpu.transport.transport import Transport, Tuning
 from meshcut.backends.executable import Bucket
+from meshcut.backends.native.transport.transport import Transport, Tuning
+from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh
-from meshcut.target import Target
 
 SECRET = b"a secret that is 32 bytes long.."
 T = TypeVar("T")

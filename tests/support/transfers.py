@@ -10,8 +10,8 @@ import jax.numpy as jnp
 import numpy as np
 
 from meshcut.backends import blocks
-from meshcut.backends.xla import axes
-from meshcut.backends.xla.transfers import ShardMapCollectives
+from meshcut.backends.jax import axes
+from meshcut.backends.jax.transfers import ShardMapCollectives
 from meshcut.sharding import Mesh, ReduceOp, Sharding, Transfer, block_index, num_shards
 from tests.support.partitioned import QUICK_COMPILE
 

@@ -1,8 +1,8 @@
 """Opens initial weights as the commands do, for tests that have leaves but no job."""
 
-from meshcut.checkpoint.formats.weight_files import find_layout, list_arrays
-from meshcut.checkpoint.formats.weights import WeightChoice
-from meshcut.weights import parse_sources
+from meshcut.job.weights import parse_sources
+from meshcut.weights.loading import WeightChoice
+from meshcut.weights.weight_files import find_layout, list_arrays
 
 
 def describe_weights(source, leaves):

@@ -10,7 +10,7 @@ def one_thread():
 @pytest.fixture(autouse=True)
 def with_seeds_put_back():
     """A seed that one test sets would reach the jobs of the next."""
-    from meshcut.frontend.torch.seeds import keeping_seeds
+    from meshcut.frontend.torch.state.seeds import keeping_seeds
 
     with keeping_seeds():
         yield

@@ -21,7 +21,7 @@ import transformers as hf
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import meshcut.torch
-from meshcut.checkpoint.formats.huggingface import export_huggingface
+from meshcut.weights.huggingface import export_huggingface
 from tests.torch.eager_loop import relative_error
 from tests.torch.test_round_trip import InMemory, first_state
 

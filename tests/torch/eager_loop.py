@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 import meshcut.torch
-from meshcut.backends.xla.virtual import VirtualMesh
+from meshcut.backends.jax.virtual import VirtualMesh
 from meshcut.compiler import Options, compile_job
 from meshcut.ir.keys import to_stored
 

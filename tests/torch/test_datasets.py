@@ -30,7 +30,7 @@ class Fields:
 
 
 def batch_of(examples, **options):
-    from meshcut.frontend.torch.datasets import as_batch_function
+    from meshcut.frontend.torch.batches.datasets import as_batch_function
 
     return as_batch_function(examples, **{"batch_size": 2, "shuffle": False, "name": "batch"} | options)(0)
 
@@ -67,7 +67,7 @@ def test_a_loader_is_not_given_a_second_size_or_order(options):
 
 
 def test_an_evaluation_counts_the_examples_of_a_batch_sampler():
-    from meshcut.frontend.torch.datasets import one_pass
+    from meshcut.frontend.torch.batches.datasets import one_pass
 
     def pass_of(**options):
         return one_pass(meshcut.Evaluation(print, torch.utils.data.DataLoader(range(7), **options)), "valid")()

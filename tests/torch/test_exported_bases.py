@@ -12,8 +12,8 @@ from safetensors.numpy import load_file
 
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
-from meshcut.checkpoint.formats.old_adapters import find_change_of_base  # noqa: E402
 from meshcut.errors import BadInput  # noqa: E402
+from meshcut.weights.old_adapters import find_change_of_base  # noqa: E402
 from tests.torch.test_whole_exports import bert  # noqa: E402
 
 pytestmark = pytest.mark.processes

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import meshcut
-from meshcut.checkpoint import storage_of
+from meshcut.commits import storage_of
 from tests.support.needs import needs_etcd
 
 torch = pytest.importorskip("torch")
@@ -32,7 +32,7 @@ def test_a_model_that_computes_what_it_saves_is_trained_but_not_exported(tmp_pat
     from benchmarks.pytorch.sweep import Case
 
     import meshcut.torch
-    from meshcut.checkpoint import descriptions
+    from meshcut.commits import descriptions
 
     case = Case("LlamaForCausalLM/p-tuning", tmp_path, torch.float32)
     folder = meshcut.torch.job({"data": 1}, case.make, case.step, case.batch).model_folder()
@@ -44,9 +44,9 @@ def test_a_model_that_computes_what_it_saves_is_trained_but_not_exported(tmp_pat
 @needs_etcd
 @pytest.mark.processes
 def test_with_etcd_any_machine_can_read_what_an_export_needs(tmp_path):
-    from meshcut.checkpoint import descriptions
-    from meshcut.model_folder import ModelFolder
-    from tests.checkpoint.etcd_cluster import TrialCluster
+    from meshcut.commits import descriptions
+    from meshcut.job.model_folder import ModelFolder
+    from tests.commits.etcd_cluster import TrialCluster
 
     with TrialCluster(tmp_path, size=1) as cluster:
         for seed in (0, 1, 0):

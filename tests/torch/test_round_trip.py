@@ -133,7 +133,7 @@ class InMemory:
 
 def exported(job, path, dtype=None):
     """Takes a step, exports the state to `path`, and returns it."""
-    from meshcut.checkpoint.formats.huggingface import export_huggingface
+    from meshcut.weights.huggingface import export_huggingface
 
     state, _ = jax.jit(job.step)(first_state(job)[0], job.batch(0))
     export_huggingface(InMemory(state), job.model_folder(), path, dtype)
@@ -150,7 +150,7 @@ def names_in(folder):
 def test_an_export_has_the_arrays_that_save_pretrained_writes(tmp_path, monkeypatch, name):
     from tests.torch.architectures import ARCHITECTURES
 
-    monkeypatch.setattr("meshcut.checkpoint.formats.huggingface.SHARD_BYTES", 50_000)
+    monkeypatch.setattr("meshcut.weights.huggingface.SHARD_BYTES", 50_000)
     (model := ARCHITECTURES[name].model()).save_pretrained(tmp_path / "in")
     job = job_of(lambda: type(model).from_pretrained(tmp_path / "in"))
     assert_holds(first_state(job)[0], model)

@@ -13,8 +13,8 @@ from safetensors.numpy import save_file
 import meshcut.torch
 from meshcut.compiler import Options
 from meshcut.job.saved_leaves import going_on_from
+from meshcut.job.weights import parse_sources
 from meshcut.runtime.launch.initial_weights import choose_start
-from meshcut.weights import parse_sources
 from tests.torch.eager_loop import initial_state, translated
 
 X = np.random.default_rng(0).standard_normal((6, 4), np.float32)

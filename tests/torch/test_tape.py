@@ -18,7 +18,7 @@ from torch.utils.checkpoint import checkpoint  # noqa: E402
 
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
-from meshcut.frontend.torch.values import Call  # noqa: E402
+from meshcut.frontend.torch.symbolic.values import Call  # noqa: E402
 from tests.torch import stateful_jobs  # noqa: E402
 from tests.torch.eager_loop import initial_state  # noqa: E402
 from tests.torch.stateful_jobs import after, batch  # noqa: E402

@@ -46,7 +46,7 @@ def tokenizers_at(tmp_path_factory):
 @pytest.fixture
 def tokenizer(tokenizers_at, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr("meshcut.tokens.documents.CHUNK_CHARACTERS", 1000)
+    monkeypatch.setattr("meshcut.data.tokens.documents.CHUNK_CHARACTERS", 1000)
     return tokenizers_at / "bytes"
 
 
@@ -121,7 +121,7 @@ def test_a_long_text_is_tokenised_in_parts_as_it_would_be_whole(tokenizer, kind)
 
 @pytest.mark.parametrize("processes", [1, 3])
 def test_the_files_are_the_same_for_any_number_of_processes_and_are_read_in_order(tokenizer, monkeypatch, processes):
-    monkeypatch.setattr("meshcut.tokens.encoding.FILE_TOKENS", 1001)
+    monkeypatch.setattr("meshcut.data.tokens.encoding.FILE_TOKENS", 1001)
     Path("a.jsonl").write_text(JSONL.replace('"text"', '"body"'), "utf-16")
     wanted = expected(tokenizer, DOCUMENTS)
     assert tokens_of("*.jsonl", tokenizer, processes, field="body", encoding="utf-16") == wanted

@@ -8,7 +8,7 @@ import pytest
 
 def files_of(folder):
     pytest.importorskip("torch")
-    from meshcut.frontend.torch.preprocessing import Preprocessing
+    from meshcut.frontend.torch.exports.preprocessing import Preprocessing
 
     for name in ("model.safetensors", "config.json", "train.py", "notes.txt"):
         (folder / name).write_text("{}")

@@ -12,8 +12,8 @@ from torch.optim.swa_utils import AveragedModel
 import meshcut.torch
 from meshcut.compiler import Options
 from meshcut.job.saved_leaves import going_on_from
+from meshcut.job.weights import parse_sources
 from meshcut.runtime.launch.initial_weights import choose_start
-from meshcut.weights import parse_sources
 from tests.torch.eager_loop import initial_state, translated
 from tests.torch.test_shared_counters import X, make, step, train_only
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.checkpoint.support import meshcut
+from tests.commits.support import meshcut
 from tests.runtime.commands import train
 from tests.runtime.test_monitoring import tensorboard_values
 from tests.runtime.test_watching import JOB, assert_has_media

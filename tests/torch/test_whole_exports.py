@@ -7,8 +7,8 @@ import pytest
 
 torch = pytest.importorskip("torch")
 import meshcut.torch  # noqa: E402
-from meshcut import checkpoint  # noqa: E402
-from meshcut.checkpoint import descriptions  # noqa: E402
+from meshcut import commits  # noqa: E402
+from meshcut.commits import descriptions  # noqa: E402
 from meshcut.runtime.launch.beginning import Beginning  # noqa: E402
 from meshcut.runtime.launch.describing import describe_model  # noqa: E402
 from tests.torch.eager_loop import initial_state  # noqa: E402
@@ -78,7 +78,7 @@ def test_an_adapter_gets_its_base_if_that_was_loaded_from_elsewhere_or_was_train
 
     (base := bert()).save_pretrained(tmp_path)
     model = lambda: peft.get_peft_model(base.from_pretrained(tmp_path), peft.LoraConfig())
-    job, storage = job_of(model, lambda model, x: model(inputs_embeds=x)), checkpoint.storage_of(tmp_path)
+    job, storage = job_of(model, lambda model, x: model(inputs_embeds=x)), commits.storage_of(tmp_path)
 
     def described(file, earlier=None):
         array = SimpleNamespace(path=str(tmp_path / file))

@@ -10,8 +10,8 @@ from meshcut.frontend.trace import trace_job
 from meshcut.ir.evaluate import evaluate
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves
+from meshcut.job.weights import parse_sources
 from meshcut.runtime.launch.initial_weights import choose_start
-from meshcut.weights import parse_sources
 
 KEY = 0
 

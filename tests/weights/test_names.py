@@ -9,7 +9,7 @@ import optax
 import pytest
 
 from meshcut import BadInput, Weights
-from meshcut.checkpoint.safetensors_header import LENGTH
+from meshcut.commits.safetensors_header import LENGTH
 from tests.weights.support import assert_same, first_state, holding, saved, start_of, values
 
 A, B = values(4, 6), values(4, 6, seed=1)

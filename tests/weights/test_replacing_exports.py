@@ -11,14 +11,14 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 import meshcut
-from meshcut import checkpoint
-from meshcut.checkpoint.formats import huggingface
-from meshcut.checkpoint.formats.uploads import Upload
-from meshcut.checkpoint.storages import leases
-from meshcut.cloud.bucket import Bucket
+from meshcut import commits
+from meshcut.commits.storages import leases
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
-from tests.checkpoint.support import MESH, blocks_of, leaf, save_step, small_schema, start_run, state_at
+from meshcut.job.model_folder import FolderArray, ModelFolder, WeightsFile
+from meshcut.storage.cloud.bucket import Bucket
+from meshcut.weights import huggingface
+from meshcut.weights.uploads import Upload
+from tests.commits.support import MESH, blocks_of, leaf, save_step, small_schema, start_run, state_at
 
 ARRAY = FolderArray(leaf="params/w", leaf_shape=(9, 7), box=((0, 9), (0, 7)), shape=(9, 7), dtype="float32")
 OTHERS = {"generation_config.json": b"{}", "tokenizer_config.json": b"{}"}
@@ -30,12 +30,12 @@ ADAPTER = ModelFolder({"adapter_model.safetensors": WeightsFile({"w": ARRAY}, Fa
 def run(tmp_path):
     log = start_run(run_dir := tmp_path / "run", small_schema())
     for step in 1, 2:
-        save_step(log, checkpoint.storage_of(run_dir).shards(), step)
+        save_step(log, commits.storage_of(run_dir).shards(), step)
     return run_dir
 
 
 def export(run, step, out, folder=MODEL):
-    with checkpoint.read_saved(run, step) as reader:
+    with commits.read_saved(run, step) as reader:
         if isinstance(out, Path):
             huggingface.export_huggingface(reader, folder, out)
         else:
@@ -142,7 +142,7 @@ def test_an_export_whose_lease_was_taken_for_dead_leaves_its_successors_folder_a
 
 @pytest.mark.parametrize("has_earlier_export", [True, False])
 def test_a_file_that_is_added_while_an_export_runs_is_not_deleted(run, tmp_path, monkeypatch, has_earlier_export):
-    out, read = tmp_path / "out", checkpoint.Reader.read
+    out, read = tmp_path / "out", commits.Reader.read
     if has_earlier_export:
         export(run, 1, out)
     before = contents(out) if has_earlier_export else {}
@@ -152,7 +152,7 @@ def test_a_file_that_is_added_while_an_export_runs_is_not_deleted(run, tmp_path,
         (out / "notes.txt").write_bytes(b"mine")
         read(*arguments)
 
-    monkeypatch.setattr(checkpoint.Reader, "read", add_notes_and_read)
+    monkeypatch.setattr(commits.Reader, "read", add_notes_and_read)
     with pytest.raises(BadInput, match="Cannot write a folder"):
         export(run, 2, out)
     assert contents(out) == before | {"notes.txt": b"mine"}
@@ -164,7 +164,7 @@ def test_an_empty_folder_does_not_replace_an_export_that_a_kill_has_left_aside(r
     out.mkdir()
     for shard in run.glob("shards/step-000000002*/*"):
         shard.unlink()
-    with pytest.raises(checkpoint.Damaged):
+    with pytest.raises(commits.Damaged):
         export(run, 2, out)
     assert contents(out) == before
 
@@ -211,15 +211,15 @@ def steps_in(files):
     return tuple(states[array.tobytes()] for array in arrays)
 
 
-FROZEN = checkpoint.Schema.of(MESH, [leaf(MESH, name, (9, 7), "float32", "data") for name in ("params/w", "frozen")])
+FROZEN = commits.Schema.of(MESH, [leaf(MESH, name, (9, 7), "float32", "data") for name in ("params/w", "frozen")])
 
 
 @pytest.mark.parametrize("frozen, steps", [("adapter_model.safetensors", (1, 2)), ("base/model.safetensors", (2, 1))])
 def test_an_upload_with_one_trained_part_may_be_killed_at_any_time(tmp_path, bucket, states, frozen, steps):
-    log, shards, schema = start_run(run := tmp_path / "run", FROZEN), checkpoint.Shards(run), FROZEN
+    log, shards, schema = start_run(run := tmp_path / "run", FROZEN), commits.Shards(run), FROZEN
     for step in 1, 2:
         state = state_at(schema, step) | {"frozen": state_at(schema, 1)["params/w"]}
-        save = checkpoint.Save(log.generation, step)
+        save = commits.Save(log.generation, step)
         ranks = range(schema.mesh.size)
         log.commit(step, [shards.write(schema, save, rank, blocks_of(schema, state, rank)) for rank in ranks], 2)
     file = replace(WITH_BASE.weights[frozen], arrays={"w": replace(ARRAY, leaf="frozen")})

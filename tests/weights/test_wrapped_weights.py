@@ -4,12 +4,12 @@ import jax
 import pytest
 
 import meshcut
-from meshcut.checkpoint import Schema
+from meshcut.commits import Schema
 from meshcut.compiler import Options
 from meshcut.runtime import Training
 from meshcut.runtime.launch.initial_weights import _init_of, _refuse_if_moved
 from meshcut.sharding import Mesh
-from tests.checkpoint.support import leaf
+from tests.commits.support import leaf
 
 
 def change(shapes, given):

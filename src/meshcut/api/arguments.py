@@ -13,9 +13,9 @@ from meshcut.api.in_child import axis_sizes, is_file
 from meshcut.compiler import Compiled, Options, accelerator_of, choose_mesh
 from meshcut.errors import BadInput
 from meshcut.job import Job, JobSpec, load_job
-from meshcut.plain_numbers import as_annotated
+from meshcut.job.weights import Weights
 from meshcut.runtime.launch.initial_weights import choose_start, compile_from
-from meshcut.weights import Weights
+from meshcut.support.plain_numbers import as_annotated
 
 
 def resolve_job(

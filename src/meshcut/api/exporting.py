@@ -6,23 +6,23 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from meshcut import checkpoint
-from meshcut.checkpoint.descriptions import describe_commit
-from meshcut.checkpoint.failures import Retired
-from meshcut.checkpoint.formats.export import export_destination, export_safetensors
-from meshcut.checkpoint.formats.huggingface import export_huggingface
-from meshcut.checkpoint.formats.old_adapters import find_change_of_base
-from meshcut.checkpoint.formats.orbax import export_orbax
-from meshcut.checkpoint.formats.selection import FLOAT_DTYPES, Selection
+from meshcut import commits
+from meshcut.commits.descriptions import describe_commit
+from meshcut.commits.failures import Retired
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.errors import BadInput
-from meshcut.model_folder import ModelFolder
-from meshcut.plain_numbers import as_annotated
-from meshcut.storage import bucket_url
-from meshcut.weights import Patterns, Renamings
+from meshcut.job.model_folder import ModelFolder
+from meshcut.job.weights import Patterns, Renamings
+from meshcut.storage.kinds import bucket_url
+from meshcut.support.plain_numbers import as_annotated
+from meshcut.weights.export import export_destination, export_safetensors
+from meshcut.weights.huggingface import export_huggingface
+from meshcut.weights.old_adapters import find_change_of_base
+from meshcut.weights.orbax import export_orbax
+from meshcut.weights.selection import FLOAT_DTYPES, Selection
 
 if TYPE_CHECKING:
-    from meshcut.checkpoint.formats.uploads import Upload
+    from meshcut.weights.uploads import Upload
 
 TRIES, TRIES_AMONG_OLDER = 3, 100
 """How often an export of the latest commit begins, if the run retires the one that it is reading.
@@ -58,7 +58,7 @@ def export(
         dtype: The dtype to which floats are rounded, such as "bfloat16". By default each keeps its own.
         only: Regular expressions. If any is given, a leaf is written only if its name matches one.
         rename: Regular expressions and their replacements, which are applied in turn to the names that are written.
-        access: Further arguments of `checkpoint.read_saved`, for a run whose shards are on several machines' disks.
+        access: Further arguments of `commits.read_saved`, for a run whose shards are on several machines' disks.
     """
     step = as_annotated("step", step, int | None)
     run_dir, url = bucket_url(run_dir) or run_dir, bucket_url(out)
@@ -77,7 +77,7 @@ def export(
             reach = access
             if hosted := None if access.get("servers") else HostedRun.find(run_dir):
                 reach = stack.enter_context(hosted.reached())
-            reader = stack.enter_context(checkpoint.read_saved(run_dir, step, after=after, **reach))
+            reader = stack.enter_context(commits.read_saved(run_dir, step, after=after, **reach))
             for doubt in filter(None, (reader.loss, reader.doubt_about_data())):
                 warnings.warn(doubt, stacklevel=2)
             if huggingface:
@@ -126,11 +126,11 @@ class _Files(NamedTuple):
     def orbax(self, selection: Selection) -> None:
         export_orbax(selection, self.path)
 
-    def huggingface(self, reader: checkpoint.Reader, folder: ModelFolder, dtype: str | None) -> None:
+    def huggingface(self, reader: commits.Reader, folder: ModelFolder, dtype: str | None) -> None:
         export_huggingface(reader, folder, self.path, dtype)
 
 
 def _upload_to(url: str) -> "Upload":
-    from meshcut.checkpoint.formats.uploads import Upload  # It needs an extra.
+    from meshcut.weights.uploads import Upload  # It needs an extra.
 
     return Upload(url)

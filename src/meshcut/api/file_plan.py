@@ -19,10 +19,10 @@ from meshcut.compiler import Compiled, Options
 from meshcut.errors import BadInput
 from meshcut.job import load_job
 from meshcut.job.child import Child
+from meshcut.job.weights import Weights
 from meshcut.project.code import JobCode
 from meshcut.project.command import copy_for_good
 from meshcut.report.plan import Plan
-from meshcut.weights import Weights
 
 MOST_PROCESSES = 2
 

@@ -14,8 +14,8 @@ from meshcut.job.in_caller import imported_job, search_path_for
 from meshcut.project.code import JobCode
 from meshcut.project.entering import copy_of, original_of
 from meshcut.project.modules import own_modules
-from meshcut.runtime.os import orphans, processes
 from meshcut.sharding import Mesh
+from meshcut.system import orphans, processes
 
 T = TypeVar("T")
 

@@ -13,22 +13,22 @@ from meshcut.api.exporting import export
 from meshcut.api.in_child import JobFile, Vetting, axis_sizes, is_file
 from meshcut.api.plan_options import PlanOptions, engine_of, option_fields
 from meshcut.backends.executable import SAVED_PREFIX
-from meshcut.checkpoint.formats.export import export_destination
 from meshcut.errors import BadInput
 from meshcut.job.child import Signalled, ask_caller
-from meshcut.plain_numbers import as_annotated
+from meshcut.job.weights import Sources
 from meshcut.project.command import copy_for_good
 from meshcut.report.progress import notice_for
 from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime import Cluster
+from meshcut.runtime.history.events import Event, Observer
 from meshcut.runtime.launch.inspecting import evaluating
 from meshcut.runtime.launch.inspecting.evaluating import EvalResult
 from meshcut.runtime.launch.inspecting.replaying import Replay, ReplayResult
 from meshcut.runtime.launch.inspecting.scratch import Subject
 from meshcut.runtime.launch.train import Stopped
-from meshcut.runtime.telemetry.events import Event, Observer
-from meshcut.storage import bucket_url
-from meshcut.weights import Sources
+from meshcut.storage.kinds import bucket_url
+from meshcut.support.plain_numbers import as_annotated
+from meshcut.weights.export import export_destination
 
 T = TypeVar("T")
 

@@ -22,7 +22,7 @@ from functools import partial
 from meshcut.api.outlines import Build, Outline
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.child import Child, Surroundings
-from meshcut.runtime.os import orphans
+from meshcut.system import orphans
 
 IDLE_LIMIT_S = 10
 """A process that computes nothing for this long is given up. A fork may wait for a thread that it does not have."""

@@ -8,10 +8,10 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, TypedDict
 
 from meshcut.errors import BadInput
-from meshcut.hardware import find_target, with_workers_per_machine
-from meshcut.plain_numbers import as_annotated
-from meshcut.target import Target
-from meshcut.units import parse_cap
+from meshcut.hardware.catalogue import find_target, with_workers_per_machine
+from meshcut.hardware.target import Target
+from meshcut.support.plain_numbers import as_annotated
+from meshcut.support.units import parse_cap
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options

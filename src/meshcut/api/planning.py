@@ -9,8 +9,8 @@ from meshcut.api.file_plan import FilePlan, Request
 from meshcut.api.in_child import JobFile, axis_sizes, is_file
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.job.target_devices import on_host
+from meshcut.job.weights import Patterns, Renamings, Sources, parse_sources
 from meshcut.report.plan import Plan
-from meshcut.weights import Patterns, Renamings, Sources, parse_sources
 
 
 def plan(

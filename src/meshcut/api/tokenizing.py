@@ -15,17 +15,17 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from meshcut.checkpoint.disk import Disk
-from meshcut.checkpoint.formats.export import draft_of, export_destination, put_in_place
+from meshcut.commits.disk import Disk
+from meshcut.data.tokens.listing import Patterns, matching_files
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.plain_numbers import as_annotated
-from meshcut.runtime.os.processes import die_with_parent
-from meshcut.storage import refuse_url
-from meshcut.tokens.listing import Patterns, matching_files
+from meshcut.storage.kinds import refuse_url
+from meshcut.support.plain_numbers import as_annotated
+from meshcut.system.processes import die_with_parent
+from meshcut.weights.export import draft_of, export_destination, put_in_place
 
 if TYPE_CHECKING:
-    from meshcut.tokens.documents import Chunk
-    from meshcut.tokens.encoding import Encoder
+    from meshcut.data.tokens.documents import Chunk
+    from meshcut.data.tokens.encoding import Encoder
 
 _CHUNKS_AHEAD = 4
 """How many chunks may wait for each process."""
@@ -73,7 +73,7 @@ def tokenize(
     """
     if not importlib.util.find_spec("transformers"):
         raise BadInput("Tokenising needs an extra. Run: pip install 'meshcut[tokenize]'")
-    from meshcut.tokens import documents
+    from meshcut.data.tokens import documents
 
     if format not in (None, *documents.FORMATS):
         raise BadInput(f"--format is {format!r}. Choose among: {', '.join(documents.FORMATS)}.")
@@ -82,7 +82,10 @@ def tokenize(
     paths = [path for pattern in patterns for path in matching_files(os.fspath(pattern))]
     destination, codec = _destination(out_dir), _codec(encoding)
     total_bytes, done_bytes, count = sum(os.path.getsize(path) for path in paths if os.path.exists(path)), 0, 0
-    from meshcut.tokens.encoding import Encoder, write_tokens  # This takes seconds, so it follows the quick checks.
+    from meshcut.data.tokens.encoding import (  # This takes seconds, so it follows the quick checks.
+        Encoder,
+        write_tokens,
+    )
 
     def advance(size: int) -> None:
         nonlocal done_bytes

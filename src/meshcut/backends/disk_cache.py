@@ -14,8 +14,8 @@ import xxhash
 import meshcut
 from meshcut.errors import BadInput
 from meshcut.ir.fingerprint import fingerprint
-from meshcut.permissions import make_own_directory
-from meshcut.storage import cache_folder
+from meshcut.storage.kinds import cache_folder
+from meshcut.storage.permissions import make_own_directory
 
 logger = logging.getLogger(__name__)
 

@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 
 from meshcut.backends.effects import Effect, count_arrays
-from meshcut.media import IMAGE, kind_of
+from meshcut.hardware.target import Target
+from meshcut.metrics.media import IMAGE, kind_of
 from meshcut.sharding import Mesh, Sharding, Transfer
-from meshcut.target import Target
 
 BOUNDS = ("peak_bytes", "process_bytes", "slot_bytes", "sent_bytes", "machine_sent_bytes", "collectives")
 """The figures for which a run with several plans reports the worst."""

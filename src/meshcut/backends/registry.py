@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Backend, LentKernels, Platform
 from meshcut.errors import BadInput
-from meshcut.target import Target
+from meshcut.hardware.target import Target
 
 if TYPE_CHECKING:
-    from meshcut.backends.xla.runner import Driver
+    from meshcut.backends.jax.runner import Driver
 
 ENGINES = ("native", "jax")
 
@@ -31,15 +31,15 @@ def backend_for(engine: str, target: Target = Target()) -> Backend:
     """Imports and returns an engine's backend. That starts no thread, so workers can still be forked afterwards."""
     if target.accelerator:
         from meshcut.backends.accelerator.platform import AcceleratorPlatform
-        from meshcut.backends.xla.backend import XlaBackend
+        from meshcut.backends.jax.backend import XlaBackend
 
         return XlaBackend(AcceleratorPlatform(target), _driver_for)
     check_engine(engine)
     if engine == "native":
-        from meshcut.backends.cpu.backend import CpuBackend
+        from meshcut.backends.native.backend import CpuBackend
 
         return CpuBackend()
-    from meshcut.backends.xla.backend import XlaBackend
+    from meshcut.backends.jax.backend import XlaBackend
 
     return XlaBackend(_cpu_platform(), _driver_for)
 
@@ -48,7 +48,7 @@ def lent_kernels(platform_name: str, devices: int) -> LentKernels | None:
     """Returns faster kernels than XLA's for this many devices of the caller's process, if there are any."""
     if platform_name != "cpu" or not _has_cpu_backend():
         return None
-    from meshcut.backends.cpu.in_process import InProcessKernels
+    from meshcut.backends.native.in_process import InProcessKernels
 
     return InProcessKernels(devices)
 
@@ -64,7 +64,7 @@ def _driver_for(bundle: Bundle) -> "Driver":
         from meshcut.backends.accelerator.drivers import driver_for  # CPU workers' memory has no room for this.
 
         return driver_for(bundle)
-    from meshcut.backends.xla.runner import CpuDriver
+    from meshcut.backends.jax.runner import CpuDriver
 
     return CpuDriver(bundle, _cpu_platform())
 
@@ -72,7 +72,7 @@ def _driver_for(bundle: Bundle) -> "Driver":
 def numerics_differences(numerics: Mapping[str, str], extensions: Iterable[str] = ()) -> list[str]:
     """Returns the reasons why this machine would compute other bits than a run, as far as they show without JAX."""
     if "isa" in numerics and _has_cpu_backend():
-        from meshcut.backends.cpu import determinism
+        from meshcut.backends.native import determinism
 
         return determinism.differences(numerics, extensions)
     here = metadata.version("jaxlib")
@@ -89,7 +89,7 @@ def can_compile_for(numerics: Mapping[str, str]) -> bool:
 def worker_environment() -> dict[str, str]:
     """Returns the environment variables that a worker needs from before it imports NumPy or JAX."""
     if _has_cpu_backend():
-        from meshcut.backends.cpu import determinism
+        from meshcut.backends.native import determinism
 
         return determinism.worker_environment()
     from meshcut.backends.host import environment
@@ -100,7 +100,7 @@ def worker_environment() -> dict[str, str]:
 def _cpu_platform() -> Platform:
     """Prefers the CPU backend's platform, whose bits do not depend on the processor and whose scratch is bounded."""
     if _has_cpu_backend():
-        from meshcut.backends.cpu.platform import PinnedCpuPlatform
+        from meshcut.backends.native.platform import PinnedCpuPlatform
 
         return PinnedCpuPlatform()
     from meshcut.backends.host.platform import HostPlatform

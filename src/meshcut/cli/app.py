@@ -17,15 +17,16 @@ from typing import Annotated, Any
 
 import typer
 
-from meshcut import __version__, storage
+from meshcut import __version__
 from meshcut.cli.flag_groups import set_parameters
 from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError, naming_other_encodings
-from meshcut.logs import show_logs
 from meshcut.project.mirror import as_shown
 from meshcut.rpc import trust
-from meshcut.runtime.os import orphans
-from meshcut.runtime.os.processes import open_standard_streams
-from meshcut.runtime.os.streams import drop_unwritable_output
+from meshcut.storage.kinds import refuse_url, rehearse
+from meshcut.support.logs import show_logs
+from meshcut.system import orphans
+from meshcut.system.processes import open_standard_streams
+from meshcut.system.streams import drop_unwritable_output
 
 COMMANDS = {
     "plan": "plan",
@@ -67,13 +68,13 @@ def _with_common_flags(command: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(command)
     def run(verbose: bool, trust_network: bool, rehearsal: bool, **given: Any) -> Any:
         for path in (value for value in given.values() if isinstance(value, Path)):
-            storage.refuse_url(path)
+            refuse_url(path)
         if verbose:
             show_logs()
         if trust_network:
             trust.trust_network()
         if rehearsal:
-            storage.rehearse()
+            rehearse()
         return command(**given)
 
     flags = {

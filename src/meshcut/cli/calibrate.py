@@ -11,7 +11,7 @@ from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.trial_flags import NEW_RUN_DIR, TrialFlags
 from meshcut.deploy.roles import say
 from meshcut.errors import BadInput
-from meshcut.permissions import write_own_file
+from meshcut.storage.permissions import write_own_file
 
 
 @with_flag_group(TrialFlags)
@@ -23,7 +23,7 @@ def calibrate(
     run_dir: Annotated[Path | None, flags.flag(NEW_RUN_DIR, metavar="DIR")] = None,
 ) -> None:
     """Measure how fast the machines compute and communicate, for the planner."""
-    from meshcut import calibration
+    from meshcut.diagnose import calibration
 
     where.check(machines, run_dir)
     if out.is_dir() or not out.parent.is_dir():

@@ -33,7 +33,7 @@ def check(
     """Run a job on the mesh and on one device, and compare every leaf."""
     from meshcut.api.checking.check import check_job
     from meshcut.api.checking.table import print_check
-    from meshcut.backends.xla.virtual import virtual_devices
+    from meshcut.backends.jax.virtual import virtual_devices
     from meshcut.report.planning_progress import planning_progress
     from meshcut.sharding import Mesh
 

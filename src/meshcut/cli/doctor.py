@@ -7,15 +7,16 @@ from typing import Annotated
 
 import typer
 
-from meshcut import runtime, storage
+from meshcut import runtime
 from meshcut.api.plan_options import PlanOptions, engine_of, option_fields
 from meshcut.cli import agent as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.options import EngineOption, JsonOption
 from meshcut.cli.trial_flags import NEW_RUN_DIR, TrialFlags
-from meshcut.doctor.findings import Finding
+from meshcut.diagnose.doctor.findings import Finding
 from meshcut.errors import BadInput
-from meshcut.hardware import find_target
+from meshcut.hardware.catalogue import find_target
+from meshcut.storage.kinds import bucket_url
 
 MEMORY = "2GB"
 """The cap on each device. It is small, so that the doctor can run on GPUs that are partly in use."""
@@ -33,12 +34,12 @@ def doctor(
     run_dir: Annotated[str | None, flags.flag(NEW_RUN_DIR, metavar="DIR")] = None,
 ) -> None:
     """Check in about a minute that a machine or a cluster can train: versions, devices, links and recovery."""
-    from meshcut.doctor import job
-    from meshcut.doctor.machine import default_workers, examine, examine_bucket
-    from meshcut.doctor.trial import Trial
+    from meshcut.diagnose.doctor import job
+    from meshcut.diagnose.doctor.machine import default_workers, examine, examine_bucket
+    from meshcut.diagnose.doctor.trial import Trial
 
     where.check(machines, run_dir)
-    findings = _printed([examine_bucket(url)] if run_dir and (url := storage.bucket_url(run_dir)) else [])
+    findings = _printed([examine_bucket(url)] if run_dir and (url := bucket_url(run_dir)) else [])
     if run_dir and not _has_failed(findings) and runtime.read_events(run_dir):
         raise BadInput(f"{run_dir} holds an earlier run. Give --run-dir a new directory.")
     hardware, engine = find_target(target), engine_of({"engine": engine, "target": target})

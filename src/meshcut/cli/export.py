@@ -11,15 +11,15 @@ from typing import Annotated
 
 import typer
 
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from meshcut.api import exporting
-from meshcut.checkpoint.disk import CopyingDisk
-from meshcut.checkpoint.replication.copies import remembered_address
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.cli.options import exit_by_exception_on_signals
+from meshcut.commits.disk import CopyingDisk
+from meshcut.commits.replication.copies import remembered_address
 from meshcut.errors import BadInput
-from meshcut.permissions import refuse_if_exposed
 from meshcut.rpc.tcp import listen_on_first
+from meshcut.storage.permissions import refuse_if_exposed
 
 PORT_PATIENCE_S = 70.0
 """Linux keeps the port of a closed connection for a minute."""
@@ -81,8 +81,8 @@ def serve(
         _await_port(address)
 
     async def serve_forever() -> None:
-        shards = checkpoint.Shards(run_dir, CopyingDisk())
-        service = await checkpoint.CopyService.start(shards, secret, socket.gethostname(), address)
+        shards = commits.Shards(run_dir, CopyingDisk())
+        service = await commits.CopyService.start(shards, secret, socket.gethostname(), address)
         with contextlib.closing(service):
             typer.echo(f"Serving {run_dir} on {service.address}")
             await asyncio.Event().wait()

@@ -9,8 +9,8 @@ from typing import Annotated
 import typer
 
 from meshcut.errors import BadInput
-from meshcut.permissions import refuse_if_planted
 from meshcut.sharding import Mesh
+from meshcut.storage.permissions import refuse_if_planted
 
 EngineOption = Annotated[str | None, typer.Option("--engine", help="native, the default on CPUs, or jax.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="End standard output with one JSON object.")]

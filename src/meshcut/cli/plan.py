@@ -10,7 +10,7 @@ from meshcut.cli import options as flags
 from meshcut.cli.flag_groups import with_flag_group
 from meshcut.cli.plan_flags import PlanFlags
 from meshcut.errors import BadInput
-from meshcut.permissions import write_own_file
+from meshcut.storage.permissions import write_own_file
 
 
 @with_flag_group(PlanFlags)

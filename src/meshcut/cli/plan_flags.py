@@ -13,8 +13,8 @@ import typer
 from meshcut.api.plan_options import PlanOptions, compiler_options, engine_of, option_fields
 from meshcut.cli.options import parse_mesh, parse_settings, parse_xla_options, read_file
 from meshcut.errors import BadInput
-from meshcut.hardware import TARGETS, find_target, read_target
-from meshcut.weights import Weights, parse_sources
+from meshcut.hardware.catalogue import TARGETS, find_target, read_target
+from meshcut.job.weights import Weights, parse_sources
 
 if TYPE_CHECKING:
     from meshcut.compiler import Options

@@ -7,10 +7,10 @@ from typing import Annotated
 
 import typer
 
-from meshcut.checkpoint import storage_of
 from meshcut.cli.options import exit_by_exception_on_signals
+from meshcut.commits import storage_of
 from meshcut.report.trace import tracing_to
-from meshcut.runtime.telemetry.profiles import ask_for_timeline
+from meshcut.runtime.history.profiles import ask_for_timeline
 
 
 def profile(

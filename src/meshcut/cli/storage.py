@@ -6,21 +6,21 @@ from typing import Annotated
 
 import typer
 
-from meshcut import checkpoint, rpc
-from meshcut.checkpoint.replication.survivors import Survivors
-from meshcut.checkpoint.storages.directories import LocalDisks
+from meshcut import commits, rpc
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, Servers, etcd_settings, parse_servers
+from meshcut.commits.replication.survivors import Survivors
+from meshcut.commits.storages.directories import LocalDisks
 from meshcut.deploy.mandate import create_run
 from meshcut.deploy.roles import say
 from meshcut.errors import BadInput
-from meshcut.permissions import refuse_if_exposed
-from meshcut.storage import locate, refuse_if_on_hosts
+from meshcut.storage.kinds import locate, refuse_if_on_hosts
+from meshcut.storage.permissions import refuse_if_exposed
 
 
 def init(run_dir: Annotated[str, typer.Argument(metavar="DIR", help="The run's directory or URL.")]) -> None:
     """Create an empty run, for a job that is submitted from a machine which does not have its storage."""
     refuse_if_on_hosts(run_dir := locate(run_dir))
-    typer.echo(f"{run_dir} holds the run {create_run(checkpoint.find_storage(run_dir))}.")
+    typer.echo(f"{run_dir} holds the run {create_run(commits.find_storage(run_dir))}.")
 
 
 def restore(
@@ -36,7 +36,7 @@ def restore(
 ) -> None:
     """Put a commit log that etcd has lost back into it, from the copies on the machines that are left."""
     refuse_if_exposed(run_dir)
-    storage = checkpoint.storage_of(locate(run_dir), etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file))
+    storage = commits.storage_of(locate(run_dir), etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file))
     if not isinstance(storage, LocalDisks) or not storage.shards().labels():
         raise BadInput(f"{run_dir} holds no run on local disks. Name the directory of a machine that worked for one.")
     storage.refuse_if_live()
@@ -55,8 +55,8 @@ def restore(
             raise BadInput(f"The copies end with step {last}. Give --step {last}. To go back, then use --from-step.")
         try:
             latest = survivors.restore(step).latest
-        except checkpoint.Unreachable as error:
+        except commits.Unreachable as error:
             advice = " Serve their disks too, or name the step with --step." * bool(survivors.doubt(copied))
-            raise checkpoint.Unreachable(f"{error}{advice}") from None
+            raise commits.Unreachable(f"{error}{advice}") from None
     storage.remember()
     typer.echo(f"The commit log is back, with {f'step {latest.step}' if latest else 'no commit'}. Resume as usual.")

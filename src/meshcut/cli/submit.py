@@ -15,9 +15,9 @@ import msgspec
 import typer
 
 from meshcut.api.plan_options import engine_of
-from meshcut.checkpoint import Etcd, default_etcd_name, remembered_etcd, storage_of
 from meshcut.cli import options
 from meshcut.cli.flag_groups import with_flag_group
+from meshcut.commits import Etcd, default_etcd_name, remembered_etcd, storage_of
 from meshcut.deploy.mandate import Mandate, Planned, create_run
 from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, flag_value, say, storage_choices
 from meshcut.deploy.slurm import queueing
@@ -26,15 +26,15 @@ from meshcut.deploy.ssh import launch
 from meshcut.deploy.ssh.hosts import parse_hosts
 from meshcut.deploy.variables import forwarded, is_local_path, public
 from meshcut.errors import BadInput, DoesNotFit
-from meshcut.hardware import find_target
+from meshcut.hardware.catalogue import find_target
 from meshcut.project.packing import pack
 from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Secret
 from meshcut.runtime.launch.result import TrainResult, describe_result
-from meshcut.runtime.os.processes import MemoryFile
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.sharding import Mesh
-from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate, refuse_if_on_hosts
+from meshcut.storage.kinds import BUCKET_CLIENT_BYTES, bucket_url, locate, refuse_if_on_hosts
+from meshcut.system.processes import MemoryFile
 
 CONTEXT_SETTINGS = {"ignore_unknown_options": True}
 

@@ -14,7 +14,7 @@ from rich import progress as bars
 from rich.console import Console
 
 from meshcut.cli import options as flags
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 LINE_EVERY_S = 10.0
 """Without a terminal, the progress is a line this often."""

@@ -30,10 +30,10 @@ from meshcut.rpc import Address
 from meshcut.runtime.launch.request import CHANGES, Origin
 from meshcut.runtime.launch.result import describe_result
 from meshcut.runtime.os.addresses import parse_ports
-from meshcut.runtime.os.processes import process_age_s
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 from meshcut.runtime.protocol.plans import SHRINK_AFTER_S
 from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
+from meshcut.system.processes import process_age_s
 
 T = TypeVar("T")
 

@@ -9,13 +9,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
-from meshcut import runtime, storage
-from meshcut.checkpoint.etcd_settings import remembered_name
+from meshcut import runtime
 from meshcut.cli import agent as machines
 from meshcut.cli import etcd as disks
+from meshcut.commits.etcd_settings import remembered_name
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
 from meshcut.runtime.os.addresses import parse_ports
+from meshcut.storage.kinds import is_rehearsal
 
 NEW_RUN_DIR = "A new one, as for `meshcut train`."
 
@@ -56,7 +57,7 @@ class TrialFlags:
                 ports=parse_ports(self.ports),
                 failure_domain=self.failure_domain,
                 etcd=disks.etcd_settings(directory, self.etcd, name, self.etcd_tls, self.secret_file),
-                rehearsal=run_dir is None or storage.is_rehearsal(),  # Nothing in `scratch` is meant to last.
+                rehearsal=run_dir is None or is_rehearsal(),  # Nothing in `scratch` is meant to last.
             )
             if self.etcd and self.etcd_name and cluster.storage(directory).open_log().run_id:
                 raise BadInput(f"etcd has an earlier run called {name}. Leave out --etcd-name, or give a new one.")

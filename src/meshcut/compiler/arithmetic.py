@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import PlannedFunction
+from meshcut.hardware.target import Target, Work
 from meshcut.ir import Barrier, Cond, Op, Region
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import signature
@@ -16,7 +17,6 @@ from meshcut.rules import rule_for
 from meshcut.rules.routing.grouping import HEADROOM
 from meshcut.rules.routing.operation import ROUTED
 from meshcut.spmd.timeline import Lane
-from meshcut.target import Target, Work
 
 
 class Arithmetic(NamedTuple):

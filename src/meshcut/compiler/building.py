@@ -18,13 +18,13 @@ from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import Candidate, PlannedFunction, defines_run, main_name
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.function import TracedFunction
+from meshcut.hardware.target import Target
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
 from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
-from meshcut.target import Target
-from meshcut.units import describe_bytes
-from meshcut.watchers import announce_build
+from meshcut.support.units import describe_bytes
+from meshcut.support.watchers import announce_build
 
 logger = logging.getLogger(__name__)
 

@@ -18,9 +18,9 @@ from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.compiler.refusal import refusal_of_call
 from meshcut.frontend.function import TracedFunction
-from meshcut.garbage import without_garbage_collection
 from meshcut.ir.settings import own_settings
 from meshcut.passes.base import sharing_work
+from meshcut.system.garbage import without_garbage_collection
 
 MOST_LOADED = 16
 MOST_KEPT = 256

@@ -8,7 +8,7 @@ import numpy as np
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.ir import Region, Source, Value
 from meshcut.planner.explain.advice import LARGE_BYTES
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 _REMEDIES = {
     "init": "Make them inside init from its key, or load them with --init-from.",

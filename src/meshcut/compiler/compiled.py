@@ -77,7 +77,7 @@ class Compiled:
 
     def stablehlo(self, platform: str | None = None) -> str:
         """Returns the main function as a StableHLO module with standard collectives. See `Plan.stablehlo`."""
-        from meshcut.backends.xla.build import export
+        from meshcut.backends.jax.build import export
 
         target, functions = self.bundle.target, self.bundle.functions
         if target.accelerator and platform in (None, target.platform):

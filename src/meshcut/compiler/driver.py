@@ -30,12 +30,12 @@ from meshcut.compiler.search import search
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import import_job, simplified, trace_function, trace_job
-from meshcut.garbage import without_garbage_collection
+from meshcut.hardware.target import Accelerator
 from meshcut.ir.settings import own_settings
 from meshcut.job import Job, JobSpec, as_target, load_job
 from meshcut.passes.base import sharing_work
 from meshcut.sharding import Mesh
-from meshcut.target import Accelerator
+from meshcut.system.garbage import without_garbage_collection
 
 logger = logging.getLogger(__name__)
 

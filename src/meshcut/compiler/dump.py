@@ -5,8 +5,8 @@ from pathlib import Path
 from meshcut.compiler.compiled import Compiled
 from meshcut.ir.printer import print_region
 from meshcut.passes import AddReshardPoints, graph_after_each
-from meshcut.permissions import make_own_directory
 from meshcut.spmd.printer import print_program
+from meshcut.storage.permissions import make_own_directory
 
 
 def dump_stages(compiled: Compiled, folder: Path) -> None:

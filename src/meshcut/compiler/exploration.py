@@ -30,7 +30,7 @@ from meshcut.compiler.variant_tree import Entry, VariantTree, all_that_apply, ma
 from meshcut.passes import Microbatch
 from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 logger = logging.getLogger(__name__)
 

@@ -22,7 +22,6 @@ from meshcut.compiler.proposals.rerolling import rerolled_at_any_cost
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.garbage import without_garbage_collection
 from meshcut.ir import Region, Scan
 from meshcut.ir.settings import own_settings
 from meshcut.passes import (
@@ -45,6 +44,7 @@ from meshcut.passes.tiling.microbatches import microbatch_choices
 from meshcut.passes.tiling.temporaries import Temporary, members_around
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding.mesh import divisors
+from meshcut.system.garbage import without_garbage_collection
 
 COMBINATIONS = (
     ("recomputation", "kept activations", "loop tiling"),

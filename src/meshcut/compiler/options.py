@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal
 
-from meshcut.target import Target
+from meshcut.hardware.target import Target
 
 ROUND_NUMBERS = (*range(10, 16), *range(16, 32, 2), 32, 36, 40, 44, 48, 50, 55, 60, 64, 70, 75, 80, 88, 95)
 """The leading digits of the caps that a search starts from. They are 4% to 13% apart, and include the usual caps."""

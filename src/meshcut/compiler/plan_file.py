@@ -15,6 +15,7 @@ from meshcut.compiler.planned_function import Candidate, PlannedFunction, define
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.function import TracedFunction
+from meshcut.hardware.target import Target
 from meshcut.ir.settings import own_settings
 from meshcut.passes import PassDoesNotApply, Rewrite
 from meshcut.planner import Problem
@@ -22,7 +23,6 @@ from meshcut.planner.cost import numbered
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
 from meshcut.sharding import Mesh
-from meshcut.target import Target
 
 VERSION = 3
 

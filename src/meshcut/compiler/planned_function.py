@@ -8,6 +8,7 @@ from meshcut.backends.emit import emit
 from meshcut.backends.executable import Leaf
 from meshcut.backends.interface import DeviceFunction
 from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
+from meshcut.hardware.target import Target
 from meshcut.ir import Region
 from meshcut.ir.keys import stored_sharding, stored_type
 from meshcut.passes import Microbatch, Rewrite
@@ -18,7 +19,6 @@ from meshcut.spmd import Array, Program
 from meshcut.spmd.lowering import lower
 from meshcut.spmd.program import program_hash
 from meshcut.spmd.timeline import Timeline, simulate
-from meshcut.target import Target
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,7 @@ from meshcut.planner.buffers import liveness_of
 from meshcut.planner.explain.advice import alternatives, suspect_annotations
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.sharding import describe_sub_axes, num_shards
-from meshcut.units import describe_at_least, describe_bytes
+from meshcut.support.units import describe_at_least, describe_bytes
 
 logger = logging.getLogger(__name__)
 

@@ -25,8 +25,8 @@ from meshcut.compiler.proposals.microbatches import propose_microbatches, with_e
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput
+from meshcut.hardware.target import Link
 from meshcut.passes import Microbatch
-from meshcut.target import Link
 
 logger = logging.getLogger(__name__)
 

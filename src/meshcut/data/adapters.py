@@ -4,7 +4,7 @@ import sys
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from meshcut.corpus import is_from_grain
+from meshcut.data.corpus import is_from_grain
 from meshcut.data.examples import Examples
 from meshcut.data.map_style import SeededExamples
 from meshcut.data.passes import is_huggingface_stream

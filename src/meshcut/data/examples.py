@@ -7,8 +7,8 @@ from typing import Any
 import jax
 import numpy as np
 
-from meshcut.corpus import aside_from_random_numbers, hash_dataset
-from meshcut.corpus import shuffled as shuffled
+from meshcut.data.corpus import aside_from_random_numbers, hash_dataset
+from meshcut.data.corpus import shuffled as shuffled
 from meshcut.data.records import detached, hash_record
 from meshcut.data.sources import Indexed, Source, positive
 from meshcut.data.stacking import Records, stacked

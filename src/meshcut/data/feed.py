@@ -17,13 +17,13 @@ from meshcut.data import packing, placing
 from meshcut.data.adapters import as_source
 from meshcut.data.cursor import MOST_PACKED_BYTES, PLACE_BYTES, PLACES_A_SOURCE, Cursor
 from meshcut.data.mixture import Stage
+from meshcut.data.nests import in_order_of, map_nests
 from meshcut.data.reader import Draw, Reader
 from meshcut.data.records import detached, hash_record
+from meshcut.data.rows import Rows
 from meshcut.data.sources import Indexed, Source, Streamed, has_own_call, positive
 from meshcut.data.stacking import Records, in_parts
 from meshcut.errors import BadInput
-from meshcut.nests import in_order_of, map_nests
-from meshcut.rows import Rows
 
 T = TypeVar("T")
 

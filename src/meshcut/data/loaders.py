@@ -15,9 +15,10 @@ import numpy as np
 import torch
 from torch.utils import data as torch_data
 
-from meshcut.corpus import hash_dataset
+from meshcut.data.corpus import hash_dataset
 from meshcut.data.cursor import Form
 from meshcut.data.map_style import is_plain_table
+from meshcut.data.nests import leaves_in_order, map_in_order
 from meshcut.data.records import detached, hash_record
 from meshcut.data.samplers import Sampling
 from meshcut.data.seeding import generators_restored, mixed, seed_all, seeded
@@ -25,7 +26,6 @@ from meshcut.data.sources import Indexed
 from meshcut.data.stacking import Column, Records, stacked
 from meshcut.data.workers import Workers
 from meshcut.errors import DataFault, MeshcutError
-from meshcut.nests import leaves_in_order, map_in_order
 
 _HASHED_EXAMPLES = 32
 _NOT_REPEATED = (

@@ -13,9 +13,9 @@ import msgspec
 import numpy as np
 import xxhash
 
+from meshcut.data.nests import in_order_of, leaves_in, map_nests
+from meshcut.data.rows import Rows
 from meshcut.ir.keys import to_stored
-from meshcut.nests import in_order_of, leaves_in, map_nests
-from meshcut.rows import Rows
 
 _NUMBERS = (int, float, np.number, np.bool_)
 _OBJECT_BYTES, _UNKNOWN_BYTES = 128, 1 << 20

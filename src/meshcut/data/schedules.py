@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from meshcut import rows
+from meshcut.data import rows
 from meshcut.data.cursor import Cursor
 from meshcut.data.feed import UNNAMED, Feed, require_name
 from meshcut.data.mixture import Stage

@@ -14,7 +14,7 @@ from meshcut.data.placing import calling_block
 from meshcut.data.records import hash_record
 from meshcut.data.stacking import Records, stacked
 from meshcut.errors import BadInput, DataFault
-from meshcut.plain_numbers import as_annotated
+from meshcut.support.plain_numbers import as_annotated
 
 _COMPARED_RECORDS = 3
 

@@ -8,10 +8,10 @@ from typing import Any
 import jax
 import numpy as np
 
+from meshcut.data.nests import in_order_of
 from meshcut.data.records import is_list_of_numbers
+from meshcut.data.rows import Rows as Rows
 from meshcut.errors import DataFault
-from meshcut.nests import in_order_of
-from meshcut.rows import Rows as Rows
 
 
 @dataclass(frozen=True, eq=False)

@@ -9,17 +9,17 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from meshcut.corpus import hash_dataset, is_from_grain
+from meshcut.data.corpus import hash_dataset, is_from_grain
 from meshcut.data.cursor import Cursor, Form, Offset, Place, Standing
 from meshcut.data.lanes import CALLED
 from meshcut.data.mixture import Stage
+from meshcut.data.nests import leaves_in
 from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, known_shuffles, open_plainly
 from meshcut.data.reader import Reader
 from meshcut.data.records import arrays_in, count_rows, digests_of_rows, has_rows, hash_record
 from meshcut.data.seeding import Generators, mixed, seeded
 from meshcut.data.sources import Opened, Streamed, positive
 from meshcut.errors import BadInput
-from meshcut.nests import leaves_in
 
 
 class Stream(Streamed):

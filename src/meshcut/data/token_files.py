@@ -12,15 +12,15 @@ from typing import Any, Self
 import numpy as np
 import xxhash
 
-from meshcut.corpus import hash_dataset, hash_file, shuffled, stamp_of
 from meshcut.data import packing
+from meshcut.data.corpus import hash_dataset, hash_file, shuffled, stamp_of
 from meshcut.data.cursor import Form
 from meshcut.data.records import hash_record
 from meshcut.data.sources import Indexed, Source, positive
 from meshcut.data.stacking import Records, Rows
+from meshcut.data.tokens.listing import Patterns, find_token_files
 from meshcut.errors import BadInput
-from meshcut.plain_numbers import as_annotated
-from meshcut.tokens.listing import Patterns, find_token_files
+from meshcut.support.plain_numbers import as_annotated
 
 
 class _Tokens(Rows):
@@ -227,7 +227,7 @@ class TokenFiles(Indexed):
         rows = {row: (file, number) for file, numbers in files if file.remote for row, number in numbers.items()}
         if not rows:
             return {}
-        from meshcut.tokens.in_bucket import read_sequences  # It needs an extra.
+        from meshcut.data.tokens.in_bucket import read_sequences  # It needs an extra.
 
         return dict(zip(rows, read_sequences(list(rows.values()), self._length), strict=True))
 

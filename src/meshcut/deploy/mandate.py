@@ -17,10 +17,10 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from meshcut import checkpoint
-from meshcut.checkpoint.log.entries import EntryStore
-from meshcut.checkpoint.log.files import FileLog
-from meshcut.checkpoint.records import Parent
+from meshcut import commits
+from meshcut.commits.log.entries import EntryStore
+from meshcut.commits.log.files import FileLog
+from meshcut.commits.records import Parent
 from meshcut.deploy.roles import Progress, make_run_directory, say
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.project.code import JobCode
@@ -28,7 +28,7 @@ from meshcut.project.submitted import SubmittedCode, submitted_code
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.launch.beginning import find_beginning
 from meshcut.runtime.launch.request import Cluster, Training
-from meshcut.storage import bucket_url, is_rehearsal
+from meshcut.storage.kinds import bucket_url, is_rehearsal
 
 MANDATE_VARIABLE = "MESHCUT_MANDATE"
 LOOK_EVERY_S = 1.0
@@ -94,7 +94,7 @@ class Mandate(msgspec.Struct):
                 training = dataclasses.replace(training, allow_changes=frozenset(), readmit=frozenset(), place=())
         return training
 
-    def _has_committed(self, storage: checkpoint.Storage) -> bool:
+    def _has_committed(self, storage: commits.Storage) -> bool:
         """Returns whether this submission has used its permissions. Its first command notes the latest commit."""
         latest = storage.open_log().latest
         found = f"{self.submission} {latest and tuple(latest.save)}"
@@ -114,7 +114,7 @@ class Mandate(msgspec.Struct):
             raise MeshcutError(f"Cannot note the allowed change in {storage.run_dir}: {error.strerror}.") from None
         return False
 
-    def await_run(self, storage: checkpoint.Storage) -> None:
+    def await_run(self, storage: commits.Storage) -> None:
         """Returns once the storage holds the run that was submitted."""
         for attempt in itertools.count() if self.run_id else ():
             storage.check(is_rehearsal())
@@ -125,14 +125,14 @@ class Mandate(msgspec.Struct):
                 problem = describe_absence(storage, self.run_id, found)
                 if found or not self.waits:
                     raise MeshcutError(problem)
-            except checkpoint.LogUnavailable as error:
+            except commits.LogUnavailable as error:
                 problem = str(error)
             if not attempt:
                 say(f"{problem}\nThis command waits for the run.")
             time.sleep(LOOK_EVERY_S)
 
-    def _refuse_if_superseded(self, storage: checkpoint.Storage) -> None:
-        with contextlib.suppress(OSError, checkpoint.LogUnavailable):
+    def _refuse_if_superseded(self, storage: commits.Storage) -> None:
+        with contextlib.suppress(OSError, commits.LogUnavailable):
             if self.is_marked and storage.read_file(_SUBMISSION_FILE).decode() != self.submission:
                 raise MeshcutError(f"{storage.run_dir} has been submitted again since, so this submission leaves it.")
 
@@ -167,7 +167,7 @@ def _name_of(parent: Parent) -> str:
     return f"{parent.run}.{parent.save.generation}.{parent.save.step}"
 
 
-def begin_run(storage: checkpoint.Storage) -> str:
+def begin_run(storage: commits.Storage) -> str:
     """Returns the id of the run in this storage. A new run gets the first entry of its log, which holds one."""
     if not (log := storage.open_log()).run_id:
         log.begin_generation(ADMISSION, "the run was submitted")
@@ -176,7 +176,7 @@ def begin_run(storage: checkpoint.Storage) -> str:
     return log.run_id
 
 
-def create_run(storage: checkpoint.Storage) -> str:
+def create_run(storage: commits.Storage) -> str:
     """Does the same after checking the storage, and creates its directory. Only a user's own command may call it."""
     storage.check(is_rehearsal())
     if not bucket_url(storage.run_dir):
@@ -189,10 +189,10 @@ def only_submission(run_dir: str) -> contextlib.AbstractContextManager[None]:
     """Keeps a second submission out. The coordinators' own locks cannot, since those are shared and taken late."""
     if not bucket_url(run_dir):
         make_run_directory(run_dir)
-    return checkpoint.storage_of(f"{run_dir}/submit").lock(shared=False)
+    return commits.storage_of(f"{run_dir}/submit").lock(shared=False)
 
 
-def supersede(storage: checkpoint.Storage, run_id: str = "") -> Mandate:
+def supersede(storage: commits.Storage, run_id: str = "") -> Mandate:
     """Gives the run a new submission's mark, unless its disk is full. If its id is not known, it is begun first."""
     mandate = Mandate(run_id or begin_run(storage), secrets.token_hex(8))
     with contextlib.suppress(OSError):
@@ -204,25 +204,25 @@ def supersede(storage: checkpoint.Storage, run_id: str = "") -> Mandate:
 def side_log(run_dir: str, name: str) -> EntryStore:
     """Opens a launcher's own list of records, in the run's directory or bucket."""
     if url := bucket_url(run_dir):
-        from meshcut.checkpoint.storages.bucket import BucketLog  # These need an extra.
-        from meshcut.cloud.bucket import Bucket
+        from meshcut.commits.storages.bucket import BucketLog  # These need an extra.
+        from meshcut.storage.cloud.bucket import Bucket
 
         return BucketLog(Bucket(url) / name)
-    return FileLog(Path(run_dir, name), checkpoint.Disk())
+    return FileLog(Path(run_dir, name), commits.Disk())
 
 
-def is_for_lack_of_room(error: checkpoint.LogUnavailable) -> bool:
+def is_for_lack_of_room(error: commits.LogUnavailable) -> bool:
     """Returns whether such a list's disk is full. Only the run can make room, so a launcher must not wait for that."""
     return getattr(error.__context__, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
 
 
-def refuse_another_run(storage: checkpoint.Storage, run_id: str) -> None:
+def refuse_another_run(storage: commits.Storage, run_id: str) -> None:
     """Raises BadInput if a run is expected, and the storage's log is not that run's."""
     if run_id and (found := storage.open_log(skip_damaged=True).run_id) != run_id:
         raise BadInput(describe_absence(storage, run_id, found))
 
 
-def describe_absence(storage: checkpoint.Storage, run_id: str, found: str) -> str:
+def describe_absence(storage: commits.Storage, run_id: str, found: str) -> str:
     """Says that a storage holds the run `found`, or none, in place of the one that was submitted."""
     place = f"The log {storage.log_name} in etcd" if storage.log_name else storage.run_dir
     advice = "Check etcd's disks and any --etcd flags" if storage.log_name else "Check that its disk is mounted"

@@ -25,11 +25,11 @@ from typing import IO
 import msgspec
 
 from meshcut.errors import BadInput
-from meshcut.permissions import make_own_directory
 from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Address
 from meshcut.runtime.launch.result import TrainResult
-from meshcut.storage import bucket_url
+from meshcut.storage.kinds import bucket_url
+from meshcut.storage.permissions import make_own_directory
 from meshcut.system.descriptors import memory_file
 
 MESHCUT = (sys.executable, "-P", "-m", "meshcut.cli")

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 
 from meshcut.errors import BadInput
 from meshcut.project.submitted import SOURCES_VARIABLE
-from meshcut.storage import STORE_VARIABLES
+from meshcut.storage.kinds import STORE_VARIABLES
 
 SETTINGS = ("MESHCUT_", "JAX_", "NCCL_")
 """Variables with these prefixes change what a run does, and hold no credentials."""

@@ -13,8 +13,8 @@ from typing import Any
 from jax.extend.source_info_util import new_name_stack
 
 from meshcut.ir.graph import Frame, Phase, Source
-from meshcut.own_code import is_model_file
 from meshcut.project.mirror import as_shown
+from meshcut.project.own_code import is_model_file
 
 _TRANSPOSE = new_name_stack().transform("transpose").stack[0]
 """The entry that JAX's transposition leaves in the name stack of each equation that it makes."""

@@ -25,7 +25,7 @@ import jax
 import numpy as np
 
 from meshcut.ir.settings import Settings
-from meshcut.own_code import installed_path
+from meshcut.project.own_code import installed_path
 from meshcut.sharding import ReduceOp, Sharding
 
 _SHORT_NAMES = {"bfloat": "bf", "float": "f", "uint": "u", "int": "i", "complex": "c"}

@@ -15,7 +15,7 @@ from jax._src.random import philox4x32, prng
 from jax._src.random import threefry2x32 as threefry
 
 from meshcut.jax_compat.jaxprs import abstract_mesh
-from meshcut.objects import closure_of
+from meshcut.support.objects import closure_of
 
 # JAX's own implementations of primitives, which rules apply to blocks so that they compute the same bits.
 dense_ragged_dot = lax_core._ragged_dot_general_impl

@@ -29,8 +29,8 @@ import xxhash
 
 from meshcut.errors import BadInput
 from meshcut.job.child import Child, Surroundings
-from meshcut.objects import Visit, Walk, closure_of
-from meshcut.own_code import installed_path, is_users_class, is_users_code, is_users_module, loaded_namespaces
+from meshcut.project.own_code import installed_path, is_users_class, is_users_code, is_users_module, loaded_namespaces
+from meshcut.support.objects import Visit, Walk, closure_of
 
 Globals = dict[str, int]
 """A hash of each value of a module, by name."""

@@ -1,7 +1,7 @@
 """Has each `torch.autocast` remember whether it was asked to be on, without importing PyTorch for that.
 
 Where there is no GPU, PyTorch turns an autocast for one off as it is made, and keeps no trace of what was asked.
-Decorators are made while a job is imported, long before frontend/torch/devices.py can stand in for the GPU.
+Decorators are made while a job is imported, long before frontend/torch/tracing/devices.py can stand in for the GPU.
 """
 
 import functools

@@ -34,8 +34,8 @@ from typing import Any, TypeVar
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.jax_settings import JaxSettings, callers_settings, current_jax_settings, set_jax_settings
 from meshcut.project.mirror import as_shown
-from meshcut.stop_signals import STOP_SIGNALS, signals_to_take
 from meshcut.system.descriptors import process_handle
+from meshcut.system.stop_signals import STOP_SIGNALS, signals_to_take
 
 T = TypeVar("T")
 

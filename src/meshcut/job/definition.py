@@ -15,10 +15,10 @@ from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
 from meshcut.job.calls import Dialect
 from meshcut.job.evaluation import Evaluation
+from meshcut.job.model_folder import ModelFolder
 from meshcut.job.user_code import user_code
-from meshcut.media import Decode
-from meshcut.model_folder import ModelFolder
-from meshcut.weights import Sources
+from meshcut.job.weights import Sources
+from meshcut.metrics.media import Decode
 
 _REQUIRED = ("init", "batch", "step")
 

@@ -10,10 +10,10 @@ import jax
 
 from meshcut.data.placing import for_shapes
 from meshcut.data.reading import feed_of
+from meshcut.data.rows import Rows
 from meshcut.errors import BadInput, DataFault
 from meshcut.job.hashing import arrays_of
 from meshcut.job.user_code import user_code
-from meshcut.rows import Rows
 
 _BATCHES, _ROWS, _ENOUGH_S = 8, 16, 3.0
 

@@ -10,8 +10,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from meshcut.corpus import is_from_grain
 from meshcut.data import Examples, Schedule, calls, converting
+from meshcut.data.corpus import is_from_grain
 from meshcut.data.cursor import Called, Cursor, furthest
 from meshcut.data.feed import Feed
 from meshcut.data.old_places import OldPlaces

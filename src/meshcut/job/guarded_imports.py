@@ -18,8 +18,14 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from meshcut.permissions import TRUSTED_VARIABLE, belongs_to_a_stranger, exposure, is_open_to_strangers, is_public
 from meshcut.project.entering import copy_of, original_of
+from meshcut.storage.permissions import (
+    TRUSTED_VARIABLE,
+    belongs_to_a_stranger,
+    exposure,
+    is_open_to_strangers,
+    is_public,
+)
 
 logger = logging.getLogger(__name__)
 

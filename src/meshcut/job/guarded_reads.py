@@ -15,8 +15,8 @@ from typing import Any
 
 from meshcut.errors import BadInput
 from meshcut.job.guarded_imports import is_in_chosen_folder
-from meshcut.permissions import TRUSTED_VARIABLE, is_trusted, refuse_if_exposed
 from meshcut.project.entering import original_of
+from meshcut.storage.permissions import TRUSTED_VARIABLE, is_trusted, refuse_if_exposed
 
 _refusals: dict[object, list[BadInput]] = {}
 """What has been refused during each open block."""

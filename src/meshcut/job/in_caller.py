@@ -16,8 +16,8 @@ from types import CodeType, ModuleType
 from typing import NamedTuple
 
 from meshcut.errors import BadInput
-from meshcut.own_code import loaded_namespaces
 from meshcut.project.modules import modules_named_in
+from meshcut.project.own_code import loaded_namespaces
 
 
 class _AsImported(NamedTuple):

@@ -11,7 +11,7 @@ from types import ModuleType
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.garbage import count_all_as_old, without_garbage_collection
+from meshcut.hardware.target import Accelerator
 from meshcut.job import in_caller
 from meshcut.job.autocasts import note_autocasts
 from meshcut.job.definition import Job
@@ -22,7 +22,7 @@ from meshcut.job.user_code import user_code
 from meshcut.project import entering
 from meshcut.project.mirror import as_shown
 from meshcut.project.packing import require_job_file
-from meshcut.target import Accelerator
+from meshcut.system.garbage import count_all_as_old, without_garbage_collection
 
 
 @dataclass(frozen=True)

@@ -15,8 +15,8 @@ from typing import Any
 
 import jax
 
+from meshcut.hardware.target import Accelerator
 from meshcut.jax_compat import xla_bridge, xla_client
-from meshcut.target import Accelerator
 
 _target = jax.make_user_context(None)
 """The description of this thread's target. JAX keys its caches of traces on it."""

@@ -7,9 +7,9 @@ from contextlib import contextmanager
 from meshcut.data.placing import making, own_block
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.guarded_reads import guarding_reads
-from meshcut.own_code import installed_path, is_model_file
 from meshcut.project import entering
 from meshcut.project.mirror import as_shown
+from meshcut.project.own_code import installed_path, is_model_file
 
 _MOST_LINES = 8
 """JAX's messages can run to pages, so only this many lines are kept."""

@@ -6,12 +6,12 @@ of the blocks that it chooses.
 
 from collections.abc import Container, Iterable, Iterator, Sequence
 
+from meshcut.hardware.target import Target
 from meshcut.ir import Identity, Loop, Op, Region, ReshardPoint, Scan, Value
 from meshcut.ir.control_flow import Carry
 from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
 from meshcut.planner.problem import Node, Problem
 from meshcut.rules.ops.elementwise import MATERIALIZE
-from meshcut.target import Target
 
 FUSED_FRACTION = 0.25
 """The cost on a CPU of touching an array that never reaches memory, as a fraction of the cost of one that does."""

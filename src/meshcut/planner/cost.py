@@ -3,9 +3,9 @@
 from functools import cache
 
 from meshcut import _solver
+from meshcut.hardware.target import Link, Target
 from meshcut.sharding import Kind, Mesh, ReduceOp, Sharding, SubAxes, Transfer
 from meshcut.sharding.machine_traffic import busiest_elements
-from meshcut.target import Link, Target
 
 REDUCE_OPS = list(ReduceOp)
 """The solver knows a reduction by its position in this list, and that the sum and the product come first."""

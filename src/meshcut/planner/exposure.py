@@ -19,10 +19,10 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from meshcut._solver import Exposure
+from meshcut.hardware.target import Target
 from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
 from meshcut.planner.problem import Problem
 from meshcut.sharding import Mesh
-from meshcut.target import Target
 
 STRAGGLING = 6
 """How many times its own time a collective inside a stage's layers was measured to cost, on CPUs (journal/stages.md).

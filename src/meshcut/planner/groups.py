@@ -11,10 +11,10 @@ charge, once, whatever its number of trips. Tensor parallelism in pairs is still
 import math
 
 from meshcut._solver import GroupCharge
+from meshcut.hardware.target import Target
 from meshcut.planner.cost import numbered
 from meshcut.planner.problem import Problem
 from meshcut.sharding import SubAxes
-from meshcut.target import Target
 
 CHARGE_FRACTION = 0.002
 """The charge for one reshard over an unusual group, as a fraction of the time of the step's arithmetic."""

@@ -7,12 +7,12 @@ that a fresh search would find.
 
 from typing import Protocol
 
+from meshcut.hardware.target import Target
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.planner.problem import Node, Problem
 from meshcut.rules import Rule
 from meshcut.sharding import Mesh
 from meshcut.sharding.mesh import divisors
-from meshcut.target import Target
 
 
 class Memo(Protocol):

@@ -16,13 +16,13 @@ from collections.abc import Container, Hashable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from meshcut.hardware.target import Target
 from meshcut.ir import Cond, Constrain, Identity, Loop, Op, Region, Source, Value, While
 from meshcut.ir.fingerprint import signature
 from meshcut.planner.sharded_graph import ShardedGraph
 from meshcut.rules import Rule, Strategy, fallback_rule, parallel, rule_for
 from meshcut.rules.factors import StageFactor
 from meshcut.sharding import Mesh, Sharding, SubAxes
-from meshcut.target import Target
 
 LARGE_CONSTANT_BYTES = 1 << 18
 """The slices of a smaller constant are taken to be free."""

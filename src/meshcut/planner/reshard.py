@@ -14,10 +14,10 @@ from collections.abc import Iterator
 from dataclasses import replace
 from functools import lru_cache
 
+from meshcut.hardware.target import Target
 from meshcut.ir import ArrayType
 from meshcut.planner.cost import transfer_seconds
 from meshcut.sharding import Kind, Mesh, Sharding, SubAxes, SubAxis, Transfer, num_shards
-from meshcut.target import Target
 
 _PENALTY = {Kind.EXCHANGE: 1.02}
 """The classic collectives are simpler, so an exchange must be clearly cheaper to win."""

@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 
+from meshcut.hardware.target import Target
 from meshcut.ir import Op, Region, Value
 from meshcut.rules import Rule, Strategy
 from meshcut.sharding import Mesh, Sharding
-from meshcut.target import Target
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ node on its way through two nested loops changes at once.
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
+from meshcut.hardware.target import Target
 from meshcut.planner.exposure import values_beside
 from meshcut.planner.problem import Constraint, Edge, Node, Problem
 from meshcut.planner.propagation import propagate
@@ -15,7 +16,6 @@ from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
 from meshcut.rules.ops.elementwise import ROUND_TERMS
 from meshcut.sharding import SubAxes, num_shards
-from meshcut.target import Target
 
 
 def stage_seeds(

@@ -21,7 +21,7 @@ from meshcut.project.code import JobCode, Kind, digest_of
 from meshcut.project.mirror import Mirror, as_shown
 from meshcut.project.modules import own_modules
 from meshcut.project.outside import Reads, refuse_changes
-from meshcut.threads import start_helper
+from meshcut.system.threads import start_helper
 
 logger = logging.getLogger(__name__)
 

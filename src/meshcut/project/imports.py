@@ -10,8 +10,8 @@ from importlib import machinery, util
 from types import ModuleType
 from typing import Any
 
-from meshcut.own_code import is_users_code
 from meshcut.project.mirror import Mirror, is_within
+from meshcut.project.own_code import is_users_code
 
 
 class CopyFinder:

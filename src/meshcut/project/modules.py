@@ -10,8 +10,8 @@ from collections.abc import Mapping, Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
 
-from meshcut.garbage import without_garbage_collection
-from meshcut.own_code import is_users_code, loaded_namespaces
+from meshcut.project.own_code import is_users_code, loaded_namespaces
+from meshcut.system.garbage import without_garbage_collection
 
 MOST_FOLLOWED_BYTES = 500_000
 """Import statements outside the job's folder are followed in only this much source. A large checkout takes long."""

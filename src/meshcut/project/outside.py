@@ -17,14 +17,14 @@ from pathlib import Path
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.own_code import is_users_file
 from meshcut.project.code import JobCode, digest_of
 from meshcut.project.entering import Presence
 from meshcut.project.mirror import Mirror, is_within
+from meshcut.project.own_code import is_users_file
 from meshcut.project.packing import IGNORE_FILE, MOST_FILE_BYTES, Ignored
 from meshcut.project.unpacking import NOT_AS_SUBMITTED
 from meshcut.project.writes import WRITING
-from meshcut.storage import Medium, medium_of
+from meshcut.storage.kinds import Medium, medium_of
 
 MOST_FILES = 500
 _OF_THE_MACHINE = ("/etc/", "/usr/lib/", "/usr/share/", "/usr/local/", "/proc/", "/sys/", "/run/", "/var/lib/")

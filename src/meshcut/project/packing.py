@@ -18,12 +18,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from meshcut.builds import PACKAGE
 from meshcut.errors import BadInput
-from meshcut.own_code import is_users_code, is_users_file
-from meshcut.permissions import exposure, is_public, is_trusted, refuse_if_exposed
 from meshcut.project.code import Entry, JobCode, Kind
 from meshcut.project.mirror import COPIES_FOLDER
+from meshcut.project.own_code import is_users_code, is_users_file
+from meshcut.storage.permissions import exposure, is_public, is_trusted, refuse_if_exposed
+from meshcut.support.builds import PACKAGE
 
 IGNORE_FILE = ".meshcutignore"
 MOST_FILE_BYTES = 1_000_000

@@ -20,12 +20,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from meshcut.builds import PACKAGE
 from meshcut.errors import MeshcutError
-from meshcut.permissions import exposure
 from meshcut.project.code import Entry, JobCode, Kind, digest_of
 from meshcut.project.mirror import ABOUT_FILE, COPIES_FOLDER, Mirror, stamp_of
-from meshcut.storage import cache_folder
+from meshcut.storage.kinds import cache_folder
+from meshcut.storage.permissions import exposure
+from meshcut.support.builds import PACKAGE
 
 logger = logging.getLogger(__name__)
 

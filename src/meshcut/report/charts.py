@@ -12,11 +12,11 @@ from typing import NamedTuple
 import numpy as np
 
 from meshcut.errors import MeshcutError
-from meshcut.media import pixels_of
+from meshcut.metrics.media import pixels_of
 from meshcut.report.run_metrics import RunMetrics, scalars
 from meshcut.report.uncharted import events_between, position
-from meshcut.runtime.telemetry.events import Event
-from meshcut.runtime.telemetry.history import history_of
+from meshcut.runtime.history.events import Event
+from meshcut.runtime.history.location import history_of
 
 MOST_WAITING = 10_000
 """While this many points wait to be written, so does the observer."""

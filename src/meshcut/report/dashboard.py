@@ -14,7 +14,7 @@ from rich.text import Text
 
 from meshcut.report.progress import METRICS_SHOWN, describe_metrics, notice_for, status_figures, usage_figures
 from meshcut.report.run_metrics import RunMetrics
-from meshcut.runtime.telemetry.events import Event
+from meshcut.runtime.history.events import Event
 
 BAR_WIDTH = 36
 MOST_WAITING = 2000

@@ -13,7 +13,7 @@ from meshcut.report.run_metrics import RunMetrics
 from meshcut.report.tensorboard import TensorBoard
 from meshcut.report.wandb import WeightsAndBiases
 from meshcut.rpc import Address
-from meshcut.runtime.telemetry.events import Event, Observer
+from meshcut.runtime.history.events import Event, Observer
 
 
 class Monitor(contextlib.ExitStack):

@@ -8,14 +8,14 @@ from pathlib import Path
 from meshcut.compiler import Compiled
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput
-from meshcut.permissions import write_own_file
 from meshcut.planner.explain import advice
 from meshcut.planner.explain.explanation import Explanation
 from meshcut.report import page, plan_summary, text
 from meshcut.report.plan_facts import PlanFacts
 from meshcut.sharding import describe_sub_axes
-from meshcut.units import describe_bytes, parse_bytes
-from meshcut.watchers import watching_builds
+from meshcut.storage.permissions import write_own_file
+from meshcut.support.units import describe_bytes, parse_bytes
+from meshcut.support.watchers import watching_builds
 
 MOST_ANSWERS = 12
 MOST_ADVISED = 3

@@ -8,7 +8,7 @@ from meshcut.ir.settings import own_settings
 from meshcut.passes import FuseAttention
 from meshcut.passes.attention import LeftAlone, left_alone
 from meshcut.rules.attention.operation import attention_p
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 PASSES_OVER_SCORES = 12
 """About how often plain attention and its gradient read or write an array of all the scores."""

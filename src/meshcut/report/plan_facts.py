@@ -12,7 +12,7 @@ from meshcut.report import plan_summary, plan_time
 from meshcut.report.plan_attention import attention_warnings
 from meshcut.report.plan_experts import expert_warnings
 from meshcut.report.plan_time import describe_seconds
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 
 class PlanFacts:

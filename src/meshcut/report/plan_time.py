@@ -9,12 +9,12 @@ import numpy as np
 from meshcut.compiler.arithmetic import arithmetic
 from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import PlannedFunction
+from meshcut.hardware.target import Target
 from meshcut.ir import Source
 from meshcut.passes import Microbatch
 from meshcut.report.progress import describe_rate, describe_share
 from meshcut.spmd import Instruction, Reshard
 from meshcut.spmd.timeline import Lane, Timeline
-from meshcut.target import Target
 
 FAR = 2
 """A report says why a step takes more than this multiple of its floor."""

@@ -8,8 +8,8 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING
 
-from meshcut.units import describe_bytes
-from meshcut.watchers import watching_builds
+from meshcut.support.units import describe_bytes
+from meshcut.support.watchers import watching_builds
 
 if TYPE_CHECKING:
     from meshcut.compiler.planned_function import PlannedFunction

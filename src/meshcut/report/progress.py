@@ -5,11 +5,11 @@ import sys
 from typing import TextIO
 
 from meshcut.report.run_metrics import RunMetrics, scalars
+from meshcut.runtime.history.events import Event
+from meshcut.runtime.history.usage import Usage
 from meshcut.runtime.other_plans import describe_cost
-from meshcut.runtime.telemetry.events import Event
-from meshcut.runtime.telemetry.usage import Usage
 from meshcut.sharding import Mesh
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 LINE_EVERY_S = 2.0
 METRICS_SHOWN = 3

@@ -8,8 +8,8 @@ from typing import Any
 
 import msgspec
 
-from meshcut.runtime.telemetry.events import Event
-from meshcut.runtime.telemetry.usage import Usage
+from meshcut.runtime.history.events import Event
+from meshcut.runtime.history.usage import Usage
 
 RECENT_STEPS = 50
 NOT_FINITE = ("nan", "inf", "-inf")

@@ -7,18 +7,29 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from meshcut import checkpoint
-from meshcut.checkpoint.course import Resize
-from meshcut.checkpoint.records import Audit, Bar
-from meshcut.checkpoint.replication.survivors import Survivors
-from meshcut.checkpoint.storages.directories import LocalDisks
+from meshcut.commits import (
+    Commit,
+    CommitLog,
+    Damaged,
+    Etcd,
+    LogUnavailable,
+    Nan,
+    Run,
+    open_log,
+    remembered_etcd,
+    storage_of,
+)
+from meshcut.commits.course import Resize
+from meshcut.commits.records import Audit, Bar
+from meshcut.commits.replication.survivors import Survivors
+from meshcut.commits.storages.directories import LocalDisks
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address, Secret
-from meshcut.runtime.telemetry.history import history_of
-from meshcut.runtime.telemetry.summary import Failure, SlowestWorker, SlowMachine, Summary
-from meshcut.runtime.telemetry.usage import Usage
-from meshcut.storage import script_names_etcd
+from meshcut.runtime.history.location import history_of
+from meshcut.runtime.history.summary import Failure, SlowestWorker, SlowMachine, Summary
+from meshcut.runtime.history.usage import Usage
+from meshcut.storage.kinds import script_names_etcd
 
 RECENT_FAILURES = 5
 
@@ -57,7 +68,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     """The fraction of that time which those steps would have taken at the median speed."""
     steps_missing_from_history: int
     """The number of committed steps that have no event. If there are any, failures may be missing too."""
-    nans: list[checkpoint.Nan]
+    nans: list[Nan]
     """The steps at which the state gained a NaN, oldest first, leaving out steps that were later run again."""
     barred: list[Bar]
     """The machines that get no ranks because they have computed wrongly."""
@@ -71,7 +82,7 @@ class RunStatus(msgspec.Struct, frozen=True):
 
 def run_status(
     run_dir: str | Path,
-    etcd: checkpoint.Etcd | None = None,
+    etcd: Etcd | None = None,
     secret: Secret | None = None,
     servers: Sequence[Address] = (),
 ) -> RunStatus:
@@ -79,7 +90,7 @@ def run_status(
 
     With `servers`, the log of a run on local disks is read from their copies, and etcd is not asked.
     """
-    with (storage := checkpoint.storage_of(run_dir, etcd)).reading():
+    with (storage := storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
         run, commits, started_at, problem, audit, bars, has_gone_back = _read_log(run_dir, etcd, secret, servers)
     was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
@@ -132,9 +143,9 @@ def run_status(
     )
 
 
-def _has_etcd(run_dir: str | Path, etcd: checkpoint.Etcd | None) -> bool:
+def _has_etcd(run_dir: str | Path, etcd: Etcd | None) -> bool:
     try:
-        return bool(etcd or checkpoint.remembered_etcd(run_dir))
+        return bool(etcd or remembered_etcd(run_dir))
     except MeshcutError:  # Reading the log has reported it.
         return False
 
@@ -162,8 +173,8 @@ def _committed_steps_per_s(
 
 
 class _FromLog(NamedTuple):
-    run: checkpoint.Run | None
-    commits: list[checkpoint.Commit]
+    run: Run | None
+    commits: list[Commit]
     started_at: float | None
     problem: str | None
     audit: Audit | None = None
@@ -172,31 +183,29 @@ class _FromLog(NamedTuple):
     """Whether the run has gone back to a step, and has committed none since."""
 
 
-def _read_log(
-    run_dir: str | Path, etcd: checkpoint.Etcd | None, secret: Secret | None, servers: Sequence[Address]
-) -> _FromLog:
+def _read_log(run_dir: str | Path, etcd: Etcd | None, secret: Secret | None, servers: Sequence[Address]) -> _FromLog:
     """Reads the commit log. If it is damaged or away, this returns the problem and whatever is still readable."""
 
-    def summary(log: checkpoint.CommitLog, problem: str | None) -> _FromLog:
+    def summary(log: CommitLog, problem: str | None) -> _FromLog:
         commits, has_gone_back = log.as_audited().commits, log.extent.committed > (log.latest_at or 0) + 1
         return _FromLog(log.run, commits, log.started_at, problem, log.audit, log.bars, has_gone_back)
 
-    storage, problem, is_damaged = checkpoint.storage_of(run_dir, etcd), None, False
+    storage, problem, is_damaged = storage_of(run_dir, etcd), None, False
     try:
         if not (servers and etcd):
-            return summary(checkpoint.open_log(run_dir, etcd), None)
-    except (checkpoint.Damaged, checkpoint.LogUnavailable) as error:
-        problem, is_damaged = str(error), isinstance(error, checkpoint.Damaged)
+            return summary(open_log(run_dir, etcd), None)
+    except (Damaged, LogUnavailable) as error:
+        problem, is_damaged = str(error), isinstance(error, Damaged)
     if isinstance(storage, LocalDisks):
         with (
             contextlib.closing(Survivors(storage, secret, servers)) as survivors,
-            contextlib.suppress(checkpoint.Damaged),
+            contextlib.suppress(Damaged),
         ):
             if (log := survivors.open_log()).extent.length:
                 shown = problem and f"{problem}\nThe commits that are shown come from copies of the log."
                 return summary(log, shown or survivors.doubt(log) or None)
         problem = problem or "No machine that answers has a whole copy of the run's commit log."
-    with contextlib.suppress(checkpoint.Damaged, checkpoint.LogUnavailable):
+    with contextlib.suppress(Damaged, LogUnavailable):
         if is_damaged:
-            return summary(checkpoint.open_log(run_dir, etcd, skip_damaged=True), problem)
+            return summary(open_log(run_dir, etcd, skip_damaged=True), problem)
     return _FromLog(None, [], None, problem)

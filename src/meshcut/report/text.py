@@ -7,8 +7,8 @@ from typing import Any
 from meshcut.report import plan_summary
 from meshcut.report.plan_facts import PlanFacts
 from meshcut.report.plan_time import describe_seconds, why_slow
-from meshcut.runtime.telemetry.usage import count_tokens
-from meshcut.units import describe_bytes
+from meshcut.runtime.history.usage import count_tokens
+from meshcut.support.units import describe_bytes
 
 ROWS = 5
 BAR_WIDTH = 24

@@ -13,10 +13,10 @@ import numpy as np
 
 from meshcut.backends.executable import Bucket
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import write_own_file
-from meshcut.plain_numbers import as_annotated
-from meshcut.runtime.telemetry.timeline import Span, Timeline, Tracing
-from meshcut.units import describe_bytes
+from meshcut.runtime.history.timeline import Span, Timeline, Tracing
+from meshcut.storage.permissions import write_own_file
+from meshcut.support.plain_numbers import as_annotated
+from meshcut.support.units import describe_bytes
 
 STRAGGLER_RATIO = 1.1
 """A worker is called a straggler if it is busy for this many times as long as the median worker."""

@@ -3,8 +3,8 @@
 from array import array
 from collections.abc import Callable, Iterator
 
-from meshcut.runtime.telemetry.events import Event, decode_events
-from meshcut.runtime.telemetry.history import History
+from meshcut.runtime.history.events import Event, decode_events
+from meshcut.runtime.history.location import History
 
 
 def position(step: int, is_evaluation: bool) -> int:

@@ -19,7 +19,7 @@ from collections.abc import Callable, Coroutine
 
 from meshcut.rpc.address import Address
 from meshcut.rpc.tcp import UNPROVEN_LOW_WATER, keep_alive
-from meshcut.threads import start_helper
+from meshcut.system.threads import start_helper
 
 PART_BYTES = UNPROVEN_LOW_WATER // 2
 """The size of a challenge, and of an HMAC."""

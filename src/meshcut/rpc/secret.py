@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from meshcut.errors import BadInput
-from meshcut.permissions import is_pods_secret, refuse_if_exposed
+from meshcut.storage.permissions import is_pods_secret, refuse_if_exposed
 from meshcut.system.descriptors import memory_file
 
 MIN_SECRET_BYTES = 32

@@ -18,9 +18,9 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
 
+from meshcut.hardware.target import Work
 from meshcut.ir import Op
 from meshcut.sharding import ReduceOp, Sharding, SubAxes
-from meshcut.target import Work
 
 
 @dataclass(frozen=True, eq=False)

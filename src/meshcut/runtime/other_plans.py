@@ -7,12 +7,12 @@ from typing import Any
 import msgspec
 
 from meshcut.backends.executable import Bundle, Leaf
-from meshcut.checkpoint import Schema
-from meshcut.checkpoint.course import Course, StoredPlan
+from meshcut.commits import Schema
+from meshcut.commits.course import Course, StoredPlan
 from meshcut.runtime.protocol.plans import BOUNDS, Plan, worst
 from meshcut.sharding import Mesh, ceil_div, num_shards
 from meshcut.sharding.smaller import smaller_meshes
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 
 def _largest_leaf(bundle: Bundle) -> Leaf | None:

@@ -6,6 +6,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from meshcut.hardware.target import Target
 from meshcut.ir.printer import describe_constant, describe_params
 from meshcut.spmd.program import (
     Array,
@@ -23,8 +24,7 @@ from meshcut.spmd.program import (
     bodies_of,
 )
 from meshcut.spmd.traffic import Sending, sendings
-from meshcut.target import Target
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 
 def print_program(program: Program, target: Target) -> str:

@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from meshcut.hardware.target import Target
 from meshcut.planner.buffers import FUSED_FRACTION
 from meshcut.planner.cost import transfer_seconds
 from meshcut.planner.exposure import straggling
@@ -43,7 +44,6 @@ from meshcut.spmd.program import (
     Stream,
     TypedTransfer,
 )
-from meshcut.target import Target
 
 KERNEL_S = 2e-6
 """The time that starting one kernel takes. It is what a larger program costs, beyond its arithmetic."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from meshcut.hardware.target import Target
 from meshcut.ir import Source
 from meshcut.sharding import Kind, Transfer
 from meshcut.sharding.collective_plan import sent_elements
@@ -21,7 +22,6 @@ from meshcut.spmd.program import (
     agreement,
     needs_agreement,
 )
-from meshcut.target import Target
 
 
 @dataclass(frozen=True)

@@ -11,8 +11,8 @@ import pytest
 import xxhash
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from meshcut.backends.cpu.transport import connect
 from meshcut.backends.executable import Bucket, Move
+from meshcut.backends.native.transport import connect
 from meshcut.rpc.gate import KEY_BYTES, link_keys
 from meshcut.sharding import Sharding, Transfer
 from tests.backends.transport.test_faults import PAIR, PROMISE_S, add_ones, fault_of, summing

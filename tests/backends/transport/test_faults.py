@@ -18,15 +18,15 @@ import msgspec
 import numpy as np
 import pytest
 
-from meshcut.backends.cpu.transport.connect import CHALLENGE_BYTES, GREETING, SIGNATURE_BYTES
-from meshcut.backends.cpu.transport.ops import TOKEN, Collectives
-from meshcut.backends.cpu.transport.transport import Aborted, Transport, TransportFault
 from meshcut.backends.executable import Bucket, Move
+from meshcut.backends.native.transport.connect import CHALLENGE_BYTES, GREETING, SIGNATURE_BYTES
+from meshcut.backends.native.transport.ops import TOKEN, Collectives
+from meshcut.backends.native.transport.transport import Aborted, Transport, TransportFault
+from meshcut.hardware.target import Target
 from meshcut.rpc import tcp
 from meshcut.rpc.tcp import own_connections
 from meshcut.sharding import Mesh, Sharding, SubAxes, Transfer, Window
-from meshcut.target import Target
-from meshcut.threads import is_runnable, times_slept
+from meshcut.system.threads import is_runnable, times_slept
 from tests.support.ports import free_ports
 from tests.support.ranks import SECRET, Ranks
 

@@ -3,9 +3,9 @@
 import jax
 import numpy as np
 
-from meshcut.backends.cpu.transport.ops import TOKEN, Collectives
+from meshcut.backends.native.transport.ops import TOKEN, Collectives
+from meshcut.hardware.target import Target
 from meshcut.sharding import Sharding, Transfer, Window
-from meshcut.target import Target
 from tests.backends.transport.test_faults import FOUR, PROMISE_S, both_channels, connected, summing, wait_until
 
 STAGES, INSIDE = FOUR.sub_axes

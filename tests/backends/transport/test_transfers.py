@@ -9,14 +9,14 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from meshcut.backends.cpu.transport import message_plan
-from meshcut.backends.cpu.transport.ops import TOKEN, Collectives
-from meshcut.backends.cpu.transport.transport import Tuning
 from meshcut.backends.executable import Bucket, Move
+from meshcut.backends.native.transport import message_plan
+from meshcut.backends.native.transport.ops import TOKEN, Collectives
+from meshcut.backends.native.transport.transport import Tuning
 from meshcut.errors import BadInput
+from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh, ReduceOp, Sharding, Transfer, Window, collective_plan, num_shards
 from meshcut.sharding.machine_traffic import leaving_elements
-from meshcut.target import Target
 from tests.support.ranks import Ranks
 from tests.support.transfers import all_shardings, assert_delivered, draw_terms, source_blocks
 

@@ -25,10 +25,10 @@ import numpy as np
 
 import meshcut
 from meshcut.errors import BadInput, DoesNotFit
+from meshcut.hardware.target import Link, Target
 from meshcut.job.definition import leaf_name, named_leaves
 from meshcut.report.plan import Plan
-from meshcut.target import Link, Target
-from meshcut.units import parse_bytes
+from meshcut.support.units import parse_bytes
 from tests.fuzz.cases import precision
 from tests.fuzz.models.model import Model, draw_model, with_late_features
 from tests.fuzz.models.reference import Sample, draw_samples, rounding_spreads

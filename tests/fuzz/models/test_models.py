@@ -10,8 +10,8 @@ import jax
 import numpy as np
 import pytest
 
+from meshcut.hardware.target import Link, Target
 from meshcut.passes import Rewrite
-from meshcut.target import Link, Target
 from tests.fuzz.models.campaign import FAILURES, RUNAWAY_S, counting_work, record_of, run_part_of_seed, run_seed, totals
 from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, draw, judge_refusal, run_cases
 from tests.fuzz.models.model import Model

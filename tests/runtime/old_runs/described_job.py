@@ -6,7 +6,7 @@ import jax.numpy as jnp
 import numpy as np
 
 import meshcut
-from meshcut.model_folder import FolderArray, ModelFolder, WeightsFile
+from meshcut.job.model_folder import FolderArray, ModelFolder, WeightsFile
 
 
 def build(mesh, rate):

@@ -19,7 +19,9 @@ import jax
 import torch
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import interpreter, private, registry
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.symbolic import registry
+from meshcut.frontend.torch.tracing import interpreter
 from tests.torch.ops.support import eager, replayed
 
 DTYPES = "float32,int64,bool,bfloat16,float64,int8,complex64"

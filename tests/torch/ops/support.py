@@ -5,10 +5,10 @@ import numpy as np
 import torch
 
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.devices import as_on_gpu
-from meshcut.frontend.torch.dtypes import array_of, tensor_of
-from meshcut.frontend.torch.numbers import Number
-from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.symbolic.dtypes import array_of, tensor_of
+from meshcut.frontend.torch.symbolic.numbers import Number
+from meshcut.frontend.torch.tracing.devices import as_on_gpu
+from meshcut.frontend.torch.tracing.replay import Replay
 
 QUICK_COMPILE = {"xla_backend_optimization_level": 0, "xla_llvm_disable_expensive_passes": True}
 

@@ -11,7 +11,7 @@ import torch.nn.functional as F
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
-from meshcut.frontend.torch.replay import Replay
+from meshcut.frontend.torch.tracing.replay import Replay
 from tests.torch.ops.support import assert_same, draw, eager, primitives, replayed, with_gradients
 
 

@@ -6,7 +6,7 @@ import torch
 import torch.nn.functional as F
 
 from meshcut.frontend.sources import source_of
-from meshcut.frontend.torch.dtypes import array_of
+from meshcut.frontend.torch.symbolic.dtypes import array_of
 from meshcut.ir.graph import Source
 from tests.support.partitioned import assert_matches_one_device
 from tests.torch.ops.support import as_jax, draw, trace, with_gradients

@@ -8,7 +8,9 @@ import scipy.stats
 import torch
 import torch.nn.functional as F
 
-from meshcut.frontend.torch import interpreter, private, registry
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.symbolic import registry
+from meshcut.frontend.torch.tracing import interpreter
 from tests.torch.ops import opinfo
 from tests.torch.ops.support import assert_same, draw, primitives, replayed, trace, with_gradients
 

@@ -9,7 +9,7 @@ import torch
 import torch.nn.functional as F
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.registry import translation
+from meshcut.frontend.torch.symbolic.registry import translation
 from tests.torch.ops.support import assert_same, draw, eager, replayed, trace, with_gradients
 
 COUNTER = torch.zeros(())

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 import torch
 
-from meshcut.frontend.torch import views
-from meshcut.frontend.torch.views import Geometry
+from meshcut.frontend.torch.symbolic import views
+from meshcut.frontend.torch.symbolic.views import Geometry
 from tests.torch.ops.support import assert_same, draw, primitives
 
 

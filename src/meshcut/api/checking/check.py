@@ -18,19 +18,19 @@ from meshcut.api.in_child import JobFile, Vetting, axis_sizes, is_file
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
-from meshcut.backends.xla.virtual import VirtualMesh, poison_padding, virtual_devices
+from meshcut.backends.jax.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options
 from meshcut.compiler.forced import KINDS, Forced, plan_forced_rewrites, start_build
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput, require_utf8
 from meshcut.job import Job, as_target
 from meshcut.job.target_devices import on_host
-from meshcut.plain_numbers import as_annotated
+from meshcut.job.weights import Patterns, Renamings, Sources, Weights, parse_sources
 from meshcut.planner.explain.advice import unsplit_warnings
 from meshcut.runtime import LocalPool
 from meshcut.runtime.launch.initial_weights import choose_start, compile_from
 from meshcut.runtime.launch.local_pool import Chore
-from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
+from meshcut.support.plain_numbers import as_annotated
 
 STATE_COPIES = 4
 """A check holds the state at least this many times: once before a step, and then on one device, on the workers,

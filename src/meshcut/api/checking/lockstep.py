@@ -36,7 +36,7 @@ from meshcut.ir.keys import from_stored, to_stored
 from meshcut.job import Job, named_leaves
 from meshcut.job.definition import Apart
 from meshcut.job.user_code import user_code
-from meshcut.media import HISTOGRAM, IMAGE, kind_of
+from meshcut.metrics.media import HISTOGRAM, IMAGE, kind_of
 from meshcut.runtime.launch.initial_weights import Start
 from meshcut.runtime.launch.local_pool import Chore
 

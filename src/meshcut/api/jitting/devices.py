@@ -5,8 +5,8 @@ from typing import Any
 
 import jax
 
-from meshcut.hardware import TARGETS, target_for_device_kind
-from meshcut.target import Target
+from meshcut.hardware.catalogue import TARGETS, target_for_device_kind
+from meshcut.hardware.target import Target
 
 NEAREST = {"gpu": "h100", "tpu": "tpu-v6e"}
 """This maps each platform to the target whose rates are assumed for an unknown device. They only affect the speed."""

@@ -22,7 +22,7 @@ from meshcut.api.jitting import boundary, host_arrays
 from meshcut.api.jitting.agreement import agreed
 from meshcut.api.jitting.calls import Call
 from meshcut.api.jitting.specialization import Definition, Specialization
-from meshcut.backends.xla.in_process import platform_of
+from meshcut.backends.jax.in_process import platform_of
 from meshcut.errors import BadInput
 from meshcut.report.plan import Plan
 

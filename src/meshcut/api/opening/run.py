@@ -30,16 +30,16 @@ from meshcut.job.user_code import user_code
 from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
-from meshcut.runtime.input import unseen_errors
-from meshcut.runtime.input.loader import checked_arrays
-from meshcut.runtime.input.parcels import Answer
+from meshcut.runtime.history.events import Observer
 from meshcut.runtime.launch.driven import DrivenRun
+from meshcut.runtime.loader import unseen_errors
+from meshcut.runtime.loader.batch_loader import checked_arrays
+from meshcut.runtime.loader.parcels import Answer
 from meshcut.runtime.protocol import caller
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.services.caller import HashedBatch
-from meshcut.runtime.telemetry.events import Observer
-from meshcut.stop_signals import deferring_ctrl_c
-from meshcut.storage import refuse_url
+from meshcut.storage.kinds import refuse_url
+from meshcut.system.stop_signals import deferring_ctrl_c
 
 _OWN_BATCH: Any = object()
 

@@ -19,11 +19,11 @@ from jax.interpreters import mlir
 from meshcut.backends.accelerator import topology
 from meshcut.backends.child_compiler import Compiler, CompilerDied
 from meshcut.backends.host.compiler import array_bytes
-from meshcut.backends.xla.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
+from meshcut.backends.jax.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
 from meshcut.backends.xla_options import PINNED, XlaOptions, among, overlapped_if_possible
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.hardware.target import Target
 from meshcut.jax_compat import xla_client
-from meshcut.target import Target
 
 PACKAGES = {"cuda": ("jax-cuda12-plugin", "jax-cuda13-plugin"), "tpu": ("libtpu",)}
 """This maps each platform to the packages that bring its compiler. Any one of them is enough."""

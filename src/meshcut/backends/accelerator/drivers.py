@@ -15,15 +15,15 @@ from meshcut.backends.accelerator.machine_code import Member
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
-from meshcut.backends.xla.coordination import Group
-from meshcut.backends.xla.gloo_client import GlooClient
-from meshcut.backends.xla.monitors.gloo_progress import computes
-from meshcut.backends.xla.monitors.status import Status
-from meshcut.backends.xla.runner import Driver
+from meshcut.backends.jax.coordination import Group
+from meshcut.backends.jax.gloo_client import GlooClient
+from meshcut.backends.jax.monitors.gloo_progress import computes
+from meshcut.backends.jax.monitors.status import Status
+from meshcut.backends.jax.runner import Driver
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
-from meshcut.threads import thread_states
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
+from meshcut.system.threads import thread_states
 
 # It tries a mesh of several ranks on one GPU, and has no measured gain. It is off because NCCL then sends through
 # sockets. Turn it on only to test a job or a fault (journal/gpu-workers.md).

@@ -13,7 +13,7 @@ from meshcut.backends.accelerator.machine_code import Member, Module, load_modul
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.interface import BlockIndex, Writer
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 logger = logging.getLogger(__name__)
 

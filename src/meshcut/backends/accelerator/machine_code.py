@@ -24,7 +24,7 @@ from jax.interpreters import mlir
 
 from meshcut.backends.accelerator.compiler import PACKAGES, compile_options
 from meshcut.backends.disk_cache import DiskCache
-from meshcut.backends.xla.coordination import NEVER_S, Group
+from meshcut.backends.jax.coordination import NEVER_S, Group
 from meshcut.backends.xla_options import XlaOptions
 
 MACHINE_CODE = DiskCache("machine-code", most_files=200)

@@ -20,11 +20,11 @@ from meshcut.backends.accelerator import compiler
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.memory import idle_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
+from meshcut.backends.jax import traffic
 from meshcut.backends.kernels_version import KERNELS_VERSION
-from meshcut.backends.xla import traffic
 from meshcut.errors import BadInput
-from meshcut.target import Target
-from meshcut.threads import in_background
+from meshcut.hardware.target import Target
+from meshcut.system.threads import in_background
 
 HEADROOM = 0.02
 """The fraction that is added to the compiler's figure, for what the allocator loses between its buffers."""

@@ -12,8 +12,8 @@ from meshcut.backends import mlir
 from meshcut.backends.accelerator.platform import AcceleratorPlatform
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.interface import DeviceFunction, Lowered
-from meshcut.backends.xla.build import lower
-from meshcut.backends.xla.greeting import lower_greeting
+from meshcut.backends.jax.build import lower
+from meshcut.backends.jax.greeting import lower_greeting
 from meshcut.jax_compat import KEEPS_NANS
 
 

@@ -2,8 +2,8 @@
 
 from typing import Any
 
+from meshcut.hardware.target import Gpu, Target
 from meshcut.sharding.mesh import ceil_div
-from meshcut.target import Gpu, Target
 
 KIB = 1 << 10
 

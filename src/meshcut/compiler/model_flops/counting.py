@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 from meshcut.compiler.model_flops.active_experts import active_shares
 from meshcut.compiler.model_flops.visible_keys import PlainAttention, find_attentions, visible_shares
+from meshcut.hardware.target import Work
 from meshcut.ir import Cond, Op, Region, Source, Value
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes.attention.index import Index
 from meshcut.passes.faults import pass_over
 from meshcut.rules import rule_for
 from meshcut.rules.ops.cudnn_attention import cudnn_model_flops
-from meshcut.target import Work
 
 _MATMULS = ("dot_general", "ragged_dot_general", "conv_general_dilated", "pallas_call")
 _CUDNN = ("dot_product_attention_fwd", "dot_product_attention_bwd")

@@ -15,7 +15,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from meshcut.checkpoint.disk import Disk, publish
+from meshcut.commits.disk import Disk, publish
 from meshcut.deploy.etcd import snapshots, wal
 
 

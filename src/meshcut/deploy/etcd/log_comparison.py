@@ -29,9 +29,9 @@ from typing import Any
 
 import msgspec
 
-from meshcut.checkpoint.etcd.certificates import TlsFiles
-from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
-from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.commits.etcd.certificates import TlsFiles
+from meshcut.commits.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
+from meshcut.commits.failures import LogUnavailable
 from meshcut.deploy.etcd.moving import Origin
 from meshcut.deploy.etcd.wal import LogEnd
 from meshcut.errors import MeshcutError

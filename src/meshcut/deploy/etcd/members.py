@@ -40,10 +40,10 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from meshcut.checkpoint.etcd.certificates import TlsFiles, tls_files
-from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster, holds_runs, member_name
-from meshcut.checkpoint.etcd_settings import Etcd
-from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.commits.etcd.certificates import TlsFiles, tls_files
+from meshcut.commits.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster, holds_runs, member_name
+from meshcut.commits.etcd_settings import Etcd
+from meshcut.commits.failures import LogUnavailable
 from meshcut.deploy.etcd import turns, wal
 from meshcut.deploy.etcd.data_dir import DataDir
 from meshcut.deploy.etcd.log_comparison import approve, ask_log_end, ask_origin, greet_founder, serving_log_end

@@ -9,7 +9,7 @@ That needs every voter's disk, each once. While only a minority of those are old
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
-from meshcut.checkpoint.etcd.client import Member
+from meshcut.commits.etcd.client import Member
 from meshcut.deploy.etcd.wal import LogEnd
 from meshcut.rpc import Address
 

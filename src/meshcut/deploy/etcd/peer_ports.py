@@ -6,8 +6,8 @@ import ssl
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-from meshcut.checkpoint import Etcd, LogUnavailable
-from meshcut.checkpoint.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
+from meshcut.commits import Etcd, LogUnavailable
+from meshcut.commits.etcd.client import REQUEST_TIMEOUT_S, EtcdCluster
 from meshcut.deploy.roles import say
 from meshcut.errors import BadInput
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network

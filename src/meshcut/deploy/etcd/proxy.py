@@ -19,10 +19,10 @@ from collections.abc import Iterator
 from concurrent.futures import Future
 from pathlib import Path
 
-from meshcut.checkpoint.etcd.certificates import TlsFiles
-from meshcut.permissions import exposure, refuse_if_exposed
+from meshcut.commits.etcd.certificates import TlsFiles
 from meshcut.rpc import Address
 from meshcut.rpc.server import MAX_UNPROVEN, TlsServer
+from meshcut.storage.permissions import exposure, refuse_if_exposed
 
 CHUNK_BYTES = 1 << 16
 PORT_PATIENCE_S = 5.0

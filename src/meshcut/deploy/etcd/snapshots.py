@@ -14,8 +14,8 @@ import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
-from meshcut.checkpoint.disk import Disk, publish
-from meshcut.checkpoint.etcd.client import EtcdCluster
+from meshcut.commits.disk import Disk, publish
+from meshcut.commits.etcd.client import EtcdCluster
 from meshcut.deploy.etcd import wal
 
 _HISTORY_KEY = base64.b64encode(b"meshcut-history").decode()

@@ -15,14 +15,14 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from meshcut.checkpoint.etcd.client import clear_quota_alarms, holds_runs
-from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.commits.etcd.client import clear_quota_alarms, holds_runs
+from meshcut.commits.failures import LogUnavailable
 from meshcut.deploy.etcd import proxy, snapshots, wal
 from meshcut.deploy.etcd.data_dir import DataDir
 from meshcut.deploy.etcd.members import Members, has_majority, listen_address
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import make_own_directory
 from meshcut.rpc import Address
+from meshcut.storage.permissions import make_own_directory
 
 PAUSE_S = 1.0
 """The time between two looks at a running member, and between two attempts to start one."""

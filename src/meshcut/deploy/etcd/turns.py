@@ -6,8 +6,8 @@ a silent holder may be about to leave. Every write names the revision that it re
 
 import base64
 
-from meshcut.checkpoint.etcd.client import EtcdCluster
-from meshcut.checkpoint.failures import LogUnavailable
+from meshcut.commits.etcd.client import EtcdCluster
+from meshcut.commits.failures import LogUnavailable
 
 _KEY = base64.b64encode(b"meshcut-rejoining").decode()
 

@@ -8,24 +8,24 @@ import hashlib
 import importlib.metadata
 import platform
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.deploy.mandate import is_for_lack_of_room, side_log
 from meshcut.deploy.roles import say
 from meshcut.errors import MeshcutError
-from meshcut.storage import is_rehearsal
+from meshcut.storage.kinds import is_rehearsal
 
 IMAGES_FOLDER = "images"
 
 
 def check_image(run_dir: str, submission: str) -> None:
     """Raises MeshcutError if an earlier pod of this submission had other packages."""
-    with (storage := checkpoint.storage_of(run_dir)).awaited(say):
+    with (storage := commits.storage_of(run_dir)).awaited(say):
         storage.check(is_rehearsal())
         records, own = side_log(run_dir, f"{IMAGES_FOLDER}/{submission}-{platform.machine()}"), _hash_of_packages()
         if records.read(0) is None:
             try:
                 records.create(0, own)
-            except checkpoint.LogUnavailable as error:
+            except commits.LogUnavailable as error:
                 if is_for_lack_of_room(error):
                     return
                 raise

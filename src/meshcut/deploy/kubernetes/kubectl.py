@@ -11,9 +11,9 @@ import yaml
 from meshcut.deploy.kubernetes.manifests import SECRET_FILE, Manifest, Workload
 from meshcut.deploy.kubernetes.pod import PROJECT_KEY
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import make_own_directory, write_own_file
 from meshcut.rpc import Secret
-from meshcut.storage import cache_folder
+from meshcut.storage.kinds import cache_folder
+from meshcut.storage.permissions import make_own_directory, write_own_file
 
 
 def job_of(workload: Workload, patch: Path | None) -> Manifest:

@@ -22,7 +22,7 @@ from meshcut.deploy.roles import Submission, coordinators_for, job_name
 from meshcut.deploy.variables import public
 from meshcut.errors import BadInput
 from meshcut.rpc import Secret
-from meshcut.storage import bucket_url
+from meshcut.storage.kinds import bucket_url
 
 Manifest = dict[str, Any]
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.deploy.kubernetes.image import check_image
 from meshcut.deploy.kubernetes.volume import await_run
 from meshcut.deploy.mandate import Mandate, create_run
@@ -58,7 +58,7 @@ def run(args: argparse.Namespace) -> int:
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # A first process has no default action.
     try:
         if args.creates and _is_very_first():
-            create_run(checkpoint.storage_of(args.run_dir))
+            create_run(commits.storage_of(args.run_dir))
         found = await_run(args.run_dir)
         args.run_id = args.run_id or found
         check_image(args.run_dir, _mark(args))

@@ -9,11 +9,11 @@ import itertools
 import os
 import time
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.deploy.mandate import LOOK_EVERY_S, create_run
 from meshcut.deploy.roles import say
 from meshcut.errors import BadInput
-from meshcut.storage import Medium, bucket_url, is_rehearsal, medium_of
+from meshcut.storage.kinds import Medium, bucket_url, is_rehearsal, medium_of
 
 
 def create_here(run_dir: str, volume: str) -> str:
@@ -23,9 +23,9 @@ def create_here(run_dir: str, volume: str) -> str:
     """
     has_volume = os.path.isdir(volume)
     if has_volume:
-        with contextlib.suppress(BadInput, checkpoint.LogUnavailable):  # It may be read-only here.
-            create_run(checkpoint.storage_of(run_dir))
-    run_id = checkpoint.open_log(run_dir).run_id
+        with contextlib.suppress(BadInput, commits.LogUnavailable):  # It may be read-only here.
+            create_run(commits.storage_of(run_dir))
+    run_id = commits.open_log(run_dir).run_id
     if run_id and has_volume and medium_of(volume) is Medium.UNKNOWN and os.stat(volume).st_dev != os.stat("/").st_dev:
         return run_id
     say(f"the pods begin no run in {run_dir}. If the nodes have none there, they wait for {_how_to_create(run_dir)}")
@@ -34,9 +34,9 @@ def create_here(run_dir: str, volume: str) -> str:
 
 def await_run(run_dir: str) -> str:
     """Returns the id of the run once there is one. Until then it writes nothing."""
-    storage = checkpoint.storage_of(run_dir)
+    storage = commits.storage_of(run_dir)
     for attempt in itertools.count():
-        with storage.awaited(say), contextlib.suppress(checkpoint.LogUnavailable):
+        with storage.awaited(say), contextlib.suppress(commits.LogUnavailable):
             storage.check(is_rehearsal())
             if run_id := storage.open_log(skip_damaged=True).run_id:
                 break

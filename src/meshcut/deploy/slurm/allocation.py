@@ -27,9 +27,9 @@ from typing import TypeVar
 
 import msgspec
 
-from meshcut import checkpoint
-from meshcut.checkpoint.log.entries import EntryStore
-from meshcut.checkpoint.storages.directories import etcd_log
+from meshcut import commits
+from meshcut.commits.log.entries import EntryStore
+from meshcut.commits.storages.directories import etcd_log
 from meshcut.deploy.mandate import describe_absence, is_for_lack_of_room, side_log
 from meshcut.deploy.roles import say, storage_choices
 from meshcut.deploy.slurm import commands as slurm
@@ -53,7 +53,7 @@ class SubmittedRun(msgspec.Struct, frozen=True):
 
     run_dir: str
     steps: int
-    etcd: checkpoint.Etcd | None
+    etcd: commits.Etcd | None
     choices: tuple[tuple[str, int], ...]
     """The flags that decide the number of copies, by name. They are pairs, since the watcher hashes this record."""
 
@@ -66,22 +66,22 @@ class SubmittedRun(msgspec.Struct, frozen=True):
             parser.add_argument(flag, type=kind)
         given, _ = parser.parse_known_args(train_arguments)
         if given.etcd:
-            name = given.etcd_name or checkpoint.default_etcd_name(run_dir)
-            etcd: checkpoint.Etcd | None = checkpoint.Etcd.of_flags(given.etcd, name, given.etcd_tls, secret_file)
+            name = given.etcd_name or commits.default_etcd_name(run_dir)
+            etcd: commits.Etcd | None = commits.Etcd.of_flags(given.etcd, name, given.etcd_tls, secret_file)
         else:
-            etcd = checkpoint.remembered_etcd(run_dir)
+            etcd = commits.remembered_etcd(run_dir)
         return SubmittedRun(str(run_dir), given.steps, etcd, tuple(storage_choices(train_arguments).items()))
 
-    def open_log(self) -> checkpoint.CommitLog:
+    def open_log(self) -> commits.CommitLog:
         """Opens the commit log. One in etcd is read without this node's disk, which the run can do without."""
         if self.etcd:
-            return checkpoint.CommitLog(etcd_log(self.etcd), etcd_name=self.etcd.name)
-        return checkpoint.open_log(self.run_dir)
+            return commits.CommitLog(etcd_log(self.etcd), etcd_name=self.etcd.name)
+        return commits.open_log(self.run_dir)
 
     def check_is(self, run_id: str) -> None:
         """Raises MeshcutError if a run was submitted, and the log is not that run's."""
         if run_id and (found := self.open_log().run_id) != run_id:
-            raise MeshcutError(describe_absence(checkpoint.storage_of(self.run_dir, self.etcd), run_id, found))
+            raise MeshcutError(describe_absence(commits.storage_of(self.run_dir, self.etcd), run_id, found))
 
     def open_records(self) -> EntryStore:
         """Opens the list of allocations."""
@@ -95,7 +95,7 @@ class SubmittedRun(msgspec.Struct, frozen=True):
             return None
         claims = [_read(records, index)] if (index := (records := self.open_records()).last()) >= 0 else []
         with contextlib.suppress(OSError, ValueError):
-            queued = checkpoint.storage_of(self.run_dir, self.etcd).read_file(_QUEUED_FILE)
+            queued = commits.storage_of(self.run_dir, self.etcd).read_file(_QUEUED_FILE)
             claims.append(msgspec.json.decode(queued, type=_Record))
         for claim in (each for each in claims if each and each.run_dir not in ("", self.run_dir)):
             for job in slurm.queued_jobs(Path(claim.run_dir)):
@@ -107,7 +107,7 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         """Notes in etcd that a job which has yet to start has this run's log."""
         if self.etcd:
             record = _Record(job, 0, None, 0, run_dir=self.run_dir)
-            checkpoint.storage_of(self.run_dir, self.etcd).write_file(_QUEUED_FILE, msgspec.json.encode(record))
+            commits.storage_of(self.run_dir, self.etcd).write_file(_QUEUED_FILE, msgspec.json.encode(record))
 
     def committed_step(self) -> int | None:
         """Returns the step of the log's latest commit."""
@@ -206,7 +206,7 @@ class Allocation(msgspec.Struct):
             try:
                 if records.create(index + 1, msgspec.json.encode(own)):
                     self.record_at = index + 1
-            except checkpoint.LogUnavailable as error:
+            except commits.LogUnavailable as error:
                 if is_for_lack_of_room(error):
                     return
                 raise
@@ -215,7 +215,7 @@ class Allocation(msgspec.Struct):
         """Raises Superseded if a later allocation has begun. A list that cannot be read says nothing."""
         if self.record_at is None:
             return
-        with contextlib.suppress(checkpoint.LogUnavailable):
+        with contextlib.suppress(commits.LogUnavailable):
             for index in itertools.count(self.record_at + 1):
                 if (record := _read(records, index)) is None:
                     return
@@ -236,7 +236,7 @@ class Allocation(msgspec.Struct):
     def excuse_if_preempted(self) -> None:
         """Keeps this allocation out of the count of wasted ones, if a more urgent job has ended it."""
         if self.record_at is not None and (state := _ask(self.job)) and state.was_preempted:
-            with contextlib.suppress(checkpoint.LogUnavailable):
+            with contextlib.suppress(commits.LogUnavailable):
                 if own := _read(records := self.run.open_records(), self.record_at):
                     excused = msgspec.structs.replace(own, is_excused=True)
                     records.create(self.record_at + 1, msgspec.json.encode(excused))

@@ -19,9 +19,9 @@ from typing import NamedTuple
 
 from meshcut.deploy.roles import Submission, job_name
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import may_write_to
 from meshcut.rpc.trust import TRUST_VARIABLE, trusts_network
-from meshcut.storage import REHEARSAL_VARIABLE, SLURM_SCRIPT, bucket_url, is_rehearsal
+from meshcut.storage.kinds import REHEARSAL_VARIABLE, SLURM_SCRIPT, bucket_url, is_rehearsal
+from meshcut.storage.permissions import may_write_to
 
 SCRIPT_NAME = SLURM_SCRIPT
 WAS_KILLED_VARIABLE = "MESHCUT_SCRIPT_WAS_KILLED"

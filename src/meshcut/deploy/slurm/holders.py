@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Mapping, Sequence
 
-from meshcut.checkpoint import CommitLog
+from meshcut.commits import CommitLog
 from meshcut.errors import BadInput
 
 

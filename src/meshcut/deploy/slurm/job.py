@@ -28,7 +28,7 @@ from typing import TypeVar
 
 import msgspec
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.deploy.mandate import create_run
 from meshcut.deploy.roles import Report, Roles, coordinators_for, say
 from meshcut.deploy.slurm import node as slurm_node
@@ -156,7 +156,7 @@ class _Script:
         """
         run = self._allocation.run
         if self._args.submitted_as == path_hash(run.run_dir):
-            storage = checkpoint.storage_of(run.run_dir, run.etcd)
+            storage = commits.storage_of(run.run_dir, run.etcd)
             self._submitted = Submitted.read(storage, self._args.secret_file, self._allocation.queued_as)
             run.check_is(self._submitted.run_id)
         elif not (run_id := run.open_log().run_id) and self._allocation.restarts:
@@ -165,7 +165,7 @@ class _Script:
                 "disk is mounted, and submit the job again."
             )
         else:  # The user has given this script to sbatch.
-            self._submitted = Submitted(run_id or create_run(checkpoint.storage_of(run.run_dir, run.etcd)))
+            self._submitted = Submitted(run_id or create_run(commits.storage_of(run.run_dir, run.etcd)))
 
     def _on_signal(self, *_: object) -> None:
         self._was_signalled = True  # Every step gets it too, and needs the time to commit.
@@ -183,7 +183,7 @@ class _Script:
         while True:
             try:
                 return function()
-            except checkpoint.LogUnavailable as error:
+            except commits.LogUnavailable as error:
                 if not has_failed:
                     say(f"waiting for the commit log. {error}")
                     self._start_steps()  # Only they can requeue the job if this node is lost meanwhile.
@@ -197,7 +197,7 @@ class _Script:
         """Waits while an earlier allocation's command holds the run's lock."""
         run_dir, has_standby = self._allocation.run.run_dir, len(self._allocation.nodes) > 1
         deadline = time.monotonic() + (PREDECESSOR_PATIENCE_S if has_standby else math.inf)
-        if not (storage := checkpoint.storage_of(run_dir)).is_live():
+        if not (storage := commits.storage_of(run_dir)).is_live():
             return
         say(f"waiting for the command that is still using {run_dir} to leave.")
         while storage.is_live() and time.monotonic() < deadline:
@@ -267,7 +267,7 @@ class _Script:
         now = time.monotonic()
         since, asked_at, answer = self._shrinking.get(nodes, (now, -math.inf, False))
         if now - asked_at >= SETTLE_S:
-            with contextlib.suppress(checkpoint.LogUnavailable):
+            with contextlib.suppress(commits.LogUnavailable):
                 answer = self._allocation.run.goes_on_with(nodes, nodes * int(self._args.workers), now - since)
                 left = [step.node for step in self._steps if step not in gone]
                 answer = answer and self._allocation.run.can_restore_on(left, self._allocation.nodes)

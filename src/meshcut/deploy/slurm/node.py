@@ -30,7 +30,7 @@ from meshcut.deploy.slurm.submitted import Submitted
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address
 from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
-from meshcut.threads import start_helper
+from meshcut.system.threads import start_helper
 
 ASK_SLURM_EVERY_S = 10.0
 """The second node asks Slurm about the job this often, the third half as often, and so on, to spare the controller."""

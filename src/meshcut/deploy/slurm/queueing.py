@@ -7,7 +7,7 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from meshcut.deploy.mandate import begin_run
 from meshcut.deploy.roles import Submission, make_run_directory
 from meshcut.deploy.slurm import commands as slurm
@@ -16,7 +16,7 @@ from meshcut.deploy.slurm.holders import Holders, describe_wait
 from meshcut.deploy.slurm.submitted import Submitted
 from meshcut.deploy.slurm.watcher import Watcher
 from meshcut.errors import BadInput, MeshcutError, no_refusals
-from meshcut.permissions import is_open_to_strangers, no_follow
+from meshcut.storage.permissions import is_open_to_strangers, no_follow
 
 
 def check_for_local_disks(secret_file: Path | None, sbatch_options: Sequence[str]) -> None:
@@ -65,12 +65,12 @@ def queue(request: slurm.Request) -> str:
     make_run_directory(slurm.folder_of(request.run_dir))
     with no_refusals():
         rpc.Secret.read_or_create(request.secret_file)
-        storage = checkpoint.storage_of(run.run_dir, run.etcd)
+        storage = commits.storage_of(run.run_dir, run.etcd)
         request = dataclasses.replace(request, run_id=begin_run(storage))
         script, job = _write_files(request, storage), slurm.new_mark()
         Submitted(request.run_id, request.code, job).write(storage, request.secret_file)
         job = slurm.submit(script, job)
-        with contextlib.suppress(checkpoint.LogUnavailable):  # The job is queued, and needs no number.
+        with contextlib.suppress(commits.LogUnavailable):  # The job is queued, and needs no number.
             Submitted(request.run_id, request.code, job).write(storage, request.secret_file)
             run.reserve_for(job)
     follows_shards, is_array = bool(run.etcd) and not request.named_nodes, bool(request.option("--array", "-a"))
@@ -116,7 +116,7 @@ def _with_holders(request: slurm.Request, run: SubmittedRun, dry_run: bool) -> s
     return dataclasses.replace(request, holders=holders)
 
 
-def _write_files(request: slurm.Request, storage: checkpoint.Storage) -> Path:
+def _write_files(request: slurm.Request, storage: commits.Storage) -> Path:
     """Writes the note of any etcd and the batch script, and returns the script's path."""
     script = slurm.folder_of(request.run_dir) / slurm.SCRIPT_NAME
     try:

@@ -11,7 +11,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from meshcut.checkpoint import LogUnavailable, Storage
+from meshcut.commits import LogUnavailable, Storage
 from meshcut.deploy.slurm.commands import MARK_VARIABLE
 from meshcut.errors import MeshcutError
 from meshcut.project.submitted import SubmittedCode

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from meshcut.deploy.roles import Report
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.remote import SILENCE_S, Orders
-from meshcut.threads import start_helper
+from meshcut.system.threads import start_helper
 
 FIRST_PAUSE_S = 1.0
 LONGEST_PAUSE_S = 30.0

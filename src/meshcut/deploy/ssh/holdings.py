@@ -10,8 +10,8 @@ from pathlib import Path
 
 import msgspec
 
-from meshcut import checkpoint
-from meshcut.checkpoint.log import local_copy
+from meshcut import commits
+from meshcut.commits.log import local_copy
 from meshcut.rpc import Address
 from meshcut.rpc.address import is_ip
 
@@ -46,15 +46,15 @@ class Holding(msgspec.Struct, frozen=True):
     member: MemberDisk | None = None
     has_log_copy: bool = False
     """Whether it has a copy of a commit log that is kept in etcd."""
-    extent: checkpoint.LogExtent = checkpoint.LogExtent()
+    extent: commits.LogExtent = commits.LogExtent()
     """How far the log has come, by the notes beside its shards."""
 
 
 def holding_of(run_dir: str) -> Holding:
     """Reads a directory. One that cannot be read holds nothing, like a lost disk."""
-    runs, has_log, member, storage = set[str](), False, None, checkpoint.storage_of(run_dir)
+    runs, has_log, member, storage = set[str](), False, None, commits.storage_of(run_dir)
     with contextlib.suppress(OSError):
-        runs, has_log = storage.shards().ownership.labels(), bool(checkpoint.Disk().names(Path(run_dir, "log")))
+        runs, has_log = storage.shards().ownership.labels(), bool(commits.Disk().names(Path(run_dir, "log")))
     with contextlib.suppress(OSError):
         member = _member_disk(Path(run_dir, "etcd"))
     has_copy, extent = os.path.exists(Path(run_dir, local_copy.FILE_NAME)), storage.shards().log_extent()
@@ -65,7 +65,7 @@ def set_member_aside(run_dir: str) -> None:
     """Renames the data of a member whose cluster is lost, so that the host can found another. It may raise OSError."""
     if (path := Path(run_dir, "etcd")).exists():
         path.rename(path.with_name(f"etcd-lost-{time.time_ns()}"))
-        checkpoint.Disk().sync_directory(path.parent)
+        commits.Disk().sync_directory(path.parent)
 
 
 def _member_disk(path: Path) -> MemberDisk | None:

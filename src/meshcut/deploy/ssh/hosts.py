@@ -16,8 +16,8 @@ import msgspec
 
 from meshcut.deploy.ssh import remote
 from meshcut.errors import BadInput
-from meshcut.permissions import refuse_if_planted
-from meshcut.threads import start_helper
+from meshcut.storage.permissions import refuse_if_planted
+from meshcut.system.threads import start_helper
 
 T = TypeVar("T")
 

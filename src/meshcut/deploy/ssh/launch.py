@@ -22,10 +22,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from meshcut import checkpoint
-from meshcut.checkpoint.locks import in_use
-from meshcut.checkpoint.replication.survivors import Survivors
-from meshcut.checkpoint.storages.directories import ROSTER_FILE, LocalDisks
+from meshcut import commits
+from meshcut.commits.locks import in_use
+from meshcut.commits.replication.survivors import Survivors
+from meshcut.commits.storages.directories import ROSTER_FILE, LocalDisks
 from meshcut.deploy.mandate import Mandate, only_submission, refuse_another_run, supersede
 from meshcut.deploy.roles import Report, Submission, coordinators_for, flag_value, say, storage_choices
 from meshcut.deploy.ssh.connection import Connection, kept
@@ -39,10 +39,10 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address, Secret
 from meshcut.runtime.launch.result import exit_code_of_stop
 from meshcut.runtime.launch.survival import Exposure, refuse_unless_survivable
-from meshcut.runtime.os.processes import allow_many_files
 from meshcut.runtime.os.supervisor import Interrupted, Signals
 from meshcut.runtime.protocol.policy import Policy
-from meshcut.storage import bucket_url, drive_of, is_rehearsal
+from meshcut.storage.kinds import bucket_url, drive_of, is_rehearsal
+from meshcut.system.processes import allow_many_files
 
 SETTLE_S = 10.0
 """Once the run is finished, the other hosts get this long to hear of it and exit by themselves."""
@@ -64,7 +64,7 @@ class Wishes:
     settings: Mapping[str, str] = dataclasses.field(default_factory=dict)
     """Those of the variables that are no secret."""
     secret_file: Path | None = None
-    labs_etcd: checkpoint.Etcd | None = None
+    labs_etcd: commits.Etcd | None = None
     failure_domain: str | None = None
     grace_s: float = 0.0
 
@@ -111,7 +111,7 @@ class Launch:
             self._loss, members = str(problem), sites.afresh()
         refuse(found.lacks_to_start([member.host for member in members], has_domains))
         if wishes.labs_etcd:
-            refuse_another_run(checkpoint.storage_of(run_dir, wishes.labs_etcd), self._run_id)
+            refuse_another_run(commits.storage_of(run_dir, wishes.labs_etcd), self._run_id)
         elif earlier and not members and not runs_held(found.facts, run_dir):
             raise BadInput(
                 f"The run in {run_dir} was on {', '.join(host.name for host in earlier.hosts)}, and none of these "
@@ -142,7 +142,7 @@ class Launch:
         run = None
         if note.has_labs_etcd:
             planned = plan(self._flags_for(note), ())
-            run = self._checked(planned, checkpoint.open_log(note.run_dir, self._wishes.labs_etcd, skip_damaged=True))
+            run = self._checked(planned, commits.open_log(note.run_dir, self._wishes.labs_etcd, skip_damaged=True))
         elif self._is_new or not note.members:
             with tempfile.TemporaryDirectory() as scratch:
                 run = self._checked(plan(self._flags_for(note), ["--run-dir", scratch, "--rehearsal"]))
@@ -157,12 +157,12 @@ class Launch:
             with self._running_etcd(note):
                 if run is None:
                     planned = plan(self._flags_for(note), [*self._flags_for(note), "--secret-file", note.secret_file])
-                    run = self._checked(planned, checkpoint.open_log(note.run_dir, note.etcd, skip_damaged=True))
+                    run = self._checked(planned, commits.open_log(note.run_dir, note.etcd, skip_damaged=True))
                 with self._begun(note.etcd if note.members else self._wishes.labs_etcd) as mandate:
                     self._note = replace(note, run_id=mandate.run_id)
                     _with_hosts(self._note, self._earlier.hosts if self._earlier else ()).write()
                     if note.has_labs_etcd:
-                        checkpoint.storage_of(note.run_dir, self._wishes.labs_etcd).remember()
+                        commits.storage_of(note.run_dir, self._wishes.labs_etcd).remember()
                     self._write_roster(note)
                     yield run, mandate
 
@@ -181,7 +181,7 @@ class Launch:
                 roster[host.name] = (
                     self._domains.get(host) or (facts[host].domain if host in facts else "") or host.name
                 )
-            checkpoint.storage_of(note.run_dir, note.etcd).write_file(ROSTER_FILE, json.dumps(roster).encode())
+            commits.storage_of(note.run_dir, note.etcd).write_file(ROSTER_FILE, json.dumps(roster).encode())
 
     @contextlib.contextmanager
     def _survivors(self, note: HostedRun) -> Iterator[tuple[Survivors, int | None]]:
@@ -194,7 +194,7 @@ class Launch:
             with contextlib.closing(Survivors(storage, secret, servers, expected, self._run_id)) as survivors:
                 try:
                     yield survivors, int(step) if step.isdecimal() else None
-                except checkpoint.Unreachable as problem:
+                except commits.Unreachable as problem:
                     advice = "List those hosts too. To do without them, first submit with --from-step N --steps N."
                     lines = self._loss or "etcd has lost entries of the run's commit log.", str(problem)
                     raise BadInput("\n".join([*lines, *[advice] * bool(survivors.heard)])) from None
@@ -224,7 +224,7 @@ class Launch:
                 reached = f"step {latest.step}" if latest else "no commit"
                 say(f"the commit log is back, with {reached}, from its copies on {', '.join(survivors.heard)}.")
             if note.members:
-                refuse_another_run(checkpoint.storage_of(note.run_dir, note.etcd), note.run_id)
+                refuse_another_run(commits.storage_of(note.run_dir, note.etcd), note.run_id)
             yield
 
     def _with_members_spread(self, note: HostedRun) -> HostedRun:
@@ -239,11 +239,11 @@ class Launch:
         return note
 
     @contextlib.contextmanager
-    def _begun(self, etcd: checkpoint.Etcd | None) -> Iterator[Mandate]:
+    def _begun(self, etcd: commits.Etcd | None) -> Iterator[Mandate]:
         """Makes the run this submission's, and begins its log if it is new. A host does so if this machine cannot."""
         run_dir, first = self._wishes.run_dir, self._hosts[0]
         if etcd or self._survey.is_own_here:
-            storage = checkpoint.storage_of(run_dir, etcd)
+            storage = commits.storage_of(run_dir, etcd)
             yield supersede(storage, self._run_id)
             return
         with Call(first, Begin(run_dir)) as call:
@@ -251,7 +251,7 @@ class Launch:
                 raise BadInput(f"{first.name} cannot begin the run: {call.last_words}")
             yield mandate
 
-    def _check_survival(self, log: checkpoint.CommitLog | None, workers: int | None = None) -> None:
+    def _check_survival(self, log: commits.CommitLog | None, workers: int | None = None) -> None:
         """Refuses hosts whose disks could not keep the run. Guests of this very machine make a run on one machine."""
         policy = Policy.of(log.run if log else None).choosing(storage_choices(self._wishes.arguments))
         if self._true_domains and not is_rehearsal():
@@ -264,7 +264,7 @@ class Launch:
         drives = {facts.drives.get(found.run_dir) for facts in found.facts.values() if not facts.domain}
         return len(found.facts) > 1 and bool(self._domains) and drives == {drive_of(found.run_dir)}
 
-    def _checked(self, run: Submission, log: checkpoint.CommitLog | None = None) -> Submission:
+    def _checked(self, run: Submission, log: commits.CommitLog | None = None) -> Submission:
         if len(self._survey.facts) < run.fewest_machines:
             refuse(iter(self._survey.silent.items()))
         check_count(run, len(self._hosts))

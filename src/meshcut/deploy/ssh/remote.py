@@ -25,20 +25,20 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from meshcut import checkpoint
-from meshcut.checkpoint.locks import open_lock_file
+from meshcut import commits
+from meshcut.commits.locks import open_lock_file
 from meshcut.deploy import roles
 from meshcut.deploy.mandate import Mandate, only_submission, supersede
 from meshcut.deploy.roles import Report
 from meshcut.deploy.ssh.holdings import Holding, holding_of, set_member_aside, taken_etcd_ports
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.permissions import make_own_directory
 from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import LOOPBACK, Address
-from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.addresses import network_towards, open_listener
-from meshcut.storage import Medium, cache_folder, drive_of, medium_of
-from meshcut.threads import start_helper
+from meshcut.storage.kinds import Medium, cache_folder, drive_of, medium_of
+from meshcut.storage.permissions import make_own_directory
+from meshcut.system import orphans, processes
+from meshcut.system.threads import start_helper
 
 ANSWER_MARK = b"meshcut answers: "
 """It sets the answer apart from whatever the host's login scripts print."""
@@ -255,7 +255,7 @@ def _turn(orders: Orders, must_leave: threading.Event) -> Iterator[None]:
 def _begin(run_dir: str) -> None:
     try:
         with only_submission(run_dir):
-            storage = checkpoint.storage_of(run_dir)
+            storage = commits.storage_of(run_dir)
             _answer(supersede(storage, min(holding_of(run_dir).runs, default="")))
             processes.wait_readable([0])
     except MeshcutError as error:

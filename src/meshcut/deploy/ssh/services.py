@@ -17,9 +17,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Damaged, Disk, Etcd, LogUnavailable, LostLog, Unreachable, storage_of
-from meshcut.checkpoint.disk import publish
-from meshcut.checkpoint.storages.directories import LocalDisks
+from meshcut.commits import Damaged, Disk, Etcd, LogUnavailable, LostLog, Unreachable, storage_of
+from meshcut.commits.disk import publish
+from meshcut.commits.storages.directories import LocalDisks
 from meshcut.deploy.mandate import refuse_another_run
 from meshcut.deploy.roles import COORDINATORS, Report, is_listening, say
 from meshcut.deploy.ssh import survey
@@ -29,9 +29,9 @@ from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.placement import ETCD_MEMBERS, LogSites, Member
 from meshcut.deploy.ssh.remote import Facts, Orders
 from meshcut.errors import BadInput, MeshcutError, no_refusals
-from meshcut.permissions import is_trusted, refuse_if_exposed
 from meshcut.rpc import Address, Secret
-from meshcut.storage import HOSTS_NOTE, bucket_url
+from meshcut.storage.kinds import HOSTS_NOTE, bucket_url
+from meshcut.storage.permissions import is_trusted, refuse_if_exposed
 
 START_PATIENCE_S = 120.0
 LAST_MEMBER_PATIENCE_S = 60.0
@@ -125,7 +125,7 @@ class HostedRun(msgspec.Struct, frozen=True):
         if not self.members:
             yield
             return
-        from meshcut.checkpoint.etcd.client import EtcdLog, WrongCredentials, holds_runs  # These need an extra.
+        from meshcut.commits.etcd.client import EtcdLog, WrongCredentials, holds_runs  # These need an extra.
         from meshcut.deploy.etcd.members import Members, has_majority
 
         cluster = Members(tuple(Address.parse(member.address) for member in self.members), Path(self.secret_file))

@@ -23,8 +23,8 @@ from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.remote import Facts, Mark, Question
 from meshcut.errors import BadInput
 from meshcut.runtime.os.addresses import is_loopback
-from meshcut.storage import HOW_TO_REHEARSE, Medium, bucket_url, is_rehearsal
-from meshcut.units import describe_bytes
+from meshcut.storage.kinds import HOW_TO_REHEARSE, Medium, bucket_url, is_rehearsal
+from meshcut.support.units import describe_bytes
 
 CALLS_AT_ONCE = 64
 CALLS_TO_BUSY_SERVER = 4

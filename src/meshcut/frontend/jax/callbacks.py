@@ -20,7 +20,7 @@ from meshcut.frontend.sources import model_frames
 from meshcut.ir import Op, Source, Value
 from meshcut.ir.jaxprs import constant_like
 from meshcut.ir.keys import to_stored
-from meshcut.objects import closure_of
+from meshcut.support.objects import closure_of
 
 Inline = Callable[[Callable[..., Any], Sequence[Value]], list[Value]]
 """Adds a JAX function of some values to the graph, and returns its results."""

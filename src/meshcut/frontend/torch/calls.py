@@ -15,17 +15,17 @@ import torch
 import xxhash
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch import wide
-from meshcut.frontend.torch.batches import ARRAYS, Batches, dtype_in_step, map_leaves
-from meshcut.frontend.torch.dtypes import tensor_of, to_numpy
-from meshcut.frontend.torch.program import Program, evaluation_key
-from meshcut.frontend.torch.recorded import Phase
-from meshcut.frontend.torch.recorded_run import RecordedRun
-from meshcut.frontend.torch.tape import Tape
-from meshcut.frontend.torch.unsent import hidden
-from meshcut.frontend.torch.wall import Wall
-from meshcut.garbage import without_garbage_collection
+from meshcut.frontend.torch.batches.delivery import ARRAYS, Batches, dtype_in_step, map_leaves
+from meshcut.frontend.torch.recording.program import Program, evaluation_key
+from meshcut.frontend.torch.recording.recorded import Phase
+from meshcut.frontend.torch.recording.recorded_run import RecordedRun
+from meshcut.frontend.torch.recording.tape import Tape
+from meshcut.frontend.torch.recording.wall import Wall
+from meshcut.frontend.torch.symbolic import wide
+from meshcut.frontend.torch.symbolic.dtypes import tensor_of, to_numpy
+from meshcut.frontend.torch.symbolic.unsent import hidden
 from meshcut.job.calls import Arguments, Translated
+from meshcut.system.garbage import without_garbage_collection
 
 _MOST_RECORDINGS = 16
 _STREAMS = 1 << 18

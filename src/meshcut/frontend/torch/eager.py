@@ -16,17 +16,19 @@ import numpy as np
 import torch
 
 from meshcut.data.placing import for_shapes
-from meshcut.frontend.torch import devices, kernels, private, wide
-from meshcut.frontend.torch.batches import Batches, Evaluations, deliver, leaves_of
-from meshcut.frontend.torch.dtypes import array_of, tensor_of
-from meshcut.frontend.torch.guarded_functions import Unpatched
-from meshcut.frontend.torch.overlay import Overlay
-from meshcut.frontend.torch.placement import note_names_of_the_host
-from meshcut.frontend.torch.program import evaluation_key, step_key
-from meshcut.frontend.torch.random_draws import Draws
-from meshcut.frontend.torch.replay import Replay
-from meshcut.frontend.torch.seeds import CudaGenerator
-from meshcut.frontend.torch.session import Code, Session, leaf_name
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.batches.delivery import Batches, Evaluations, deliver, leaves_of
+from meshcut.frontend.torch.recording.program import evaluation_key, step_key
+from meshcut.frontend.torch.state.overlay import Overlay
+from meshcut.frontend.torch.state.placement import note_names_of_the_host
+from meshcut.frontend.torch.state.seeds import CudaGenerator
+from meshcut.frontend.torch.symbolic import kernels, wide
+from meshcut.frontend.torch.symbolic.dtypes import array_of, tensor_of
+from meshcut.frontend.torch.tracing import devices
+from meshcut.frontend.torch.tracing.guarded_functions import Unpatched
+from meshcut.frontend.torch.tracing.random_draws import Draws
+from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.frontend.torch.tracing.session import Code, Session, leaf_name
 from meshcut.job.child import is_in_fork
 from meshcut.job.definition import Apart
 from meshcut.job.user_code import user_code

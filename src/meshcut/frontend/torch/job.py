@@ -15,27 +15,27 @@ from meshcut.data import placing
 from meshcut.data.reading import Through
 from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.batches import Batches, shapes_of
+from meshcut.frontend.torch.batches.datasets import as_batch_function, one_pass
+from meshcut.frontend.torch.batches.delivery import Batches, shapes_of
 from meshcut.frontend.torch.calls import TorchDialect
-from meshcut.frontend.torch.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.eager import EagerPyTorch
 from meshcut.frontend.torch.exports.describe import describe_folder
-from meshcut.frontend.torch.preprocessing import Preprocessing
-from meshcut.frontend.torch.program import Program
-from meshcut.frontend.torch.recorded_run import RecordedRun
-from meshcut.frontend.torch.recorder import SCHEDULED
-from meshcut.frontend.torch.seeds import SeedsOfJob
-from meshcut.frontend.torch.session import Code
-from meshcut.frontend.torch.skipped_steps import STATE_OF_PYTHON
-from meshcut.frontend.torch.unmade import flags_for
-from meshcut.frontend.torch.wall import Wall
-from meshcut.garbage import without_garbage_collection
+from meshcut.frontend.torch.exports.preprocessing import Preprocessing
+from meshcut.frontend.torch.recording.program import Program
+from meshcut.frontend.torch.recording.recorded_run import RecordedRun
+from meshcut.frontend.torch.recording.recorder import SCHEDULED
+from meshcut.frontend.torch.recording.skipped_steps import STATE_OF_PYTHON
+from meshcut.frontend.torch.recording.unmade import flags_for
+from meshcut.frontend.torch.recording.wall import Wall
+from meshcut.frontend.torch.state.seeds import SeedsOfJob
+from meshcut.frontend.torch.tracing.session import Code
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
 from meshcut.job.evaluation import Evaluation, Pass
+from meshcut.job.model_folder import ModelFolder
 from meshcut.job.saved_leaves import STEPS, saved_leaves
 from meshcut.job.user_code import user_code
-from meshcut.model_folder import ModelFolder
+from meshcut.system.garbage import without_garbage_collection
 
 T = TypeVar("T")
 

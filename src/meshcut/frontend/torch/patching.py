@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from meshcut.own_code import loaded_namespaces
+from meshcut.project.own_code import loaded_namespaces
 
 
 @contextlib.contextmanager

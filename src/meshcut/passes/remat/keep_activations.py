@@ -11,6 +11,7 @@ from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from meshcut.hardware.target import Work, WorkKind
 from meshcut.ir import Barrier, Op, Region, Scan, Value
 from meshcut.ir.control_flow import Input, Output
 from meshcut.passes.base import Pass, chosen_from
@@ -18,7 +19,6 @@ from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.decide_once import decide_once
 from meshcut.passes.floats.copies import mark_equal_operations, number_values
 from meshcut.rules import rule_for
-from meshcut.target import Work, WorkKind
 
 
 class KeepActivations(Pass, frozen=True):

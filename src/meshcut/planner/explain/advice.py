@@ -11,7 +11,7 @@ from meshcut.planner.memory_budget import QUICK, MemoryBudgetSearch
 from meshcut.planner.problem import Node
 from meshcut.rules import remedy_for
 from meshcut.sharding import describe_sub_axes, num_shards
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 LARGE_BYTES = 4 << 20
 """Nothing smaller than this is worth a warning."""

@@ -8,13 +8,13 @@ from functools import cached_property
 
 import numpy as np
 
+from meshcut.hardware.target import Target
 from meshcut.ir import Barrier, Identity, Source, Value
 from meshcut.planner.explain.traffic import reshard_bytes
 from meshcut.planner.problem import Edge, Node, Problem
 from meshcut.planner.solver import Solution, Solver
 from meshcut.rules import Strategy
 from meshcut.sharding import Sharding, SubAxis, describe_sub_axes
-from meshcut.target import Target
 
 
 class BufferKind(enum.StrEnum):

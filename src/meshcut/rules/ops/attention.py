@@ -15,6 +15,7 @@ import jax
 import jax.numpy as jnp
 from jax.interpreters import mlir
 
+from meshcut.hardware.target import Work, WorkKind
 from meshcut.ir import Op
 from meshcut.rules.attention import blockwise
 from meshcut.rules.attention.operation import Form, attention_backward_p, attention_p
@@ -23,7 +24,6 @@ from meshcut.rules.factors import Dim, Factor, Rule, parallel
 from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp
-from meshcut.target import Work, WorkKind
 
 _TOTAL = 5
 """The position of `total` among the backward primitive's operands."""

@@ -16,6 +16,7 @@ import jax
 import numpy as np
 from jax import lax
 
+from meshcut.hardware.target import Work
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Factor, Rule
@@ -23,7 +24,6 @@ from meshcut.rules.helpers.halo import Halo, Sweep, evenly_spaced, filled, own_e
 from meshcut.rules.helpers.regroup import ShardedValue, merge_dims, misalignment, resized, split_dim, with_dims
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp, SubAxes, ceil_div, num_shards
-from meshcut.target import Work
 
 
 class _Spatial(NamedTuple):

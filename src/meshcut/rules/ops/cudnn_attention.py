@@ -9,11 +9,11 @@ from typing import Any
 import jax
 import numpy as np
 
+from meshcut.hardware.target import Work
 from meshcut.ir import Op, Value
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Factor, Rule
 from meshcut.rules.registry import rule
-from meshcut.target import Work
 
 _COST_OF_A_FLOP = 1.5
 """The time of one flop of the kernel, with its share of the softmax, in flops of a plain matmul."""

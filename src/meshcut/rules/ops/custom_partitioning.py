@@ -19,6 +19,7 @@ from jax.extend.core import ClosedJaxpr, JaxprEqn, jaxpr_as_fun, jaxprs_in_param
 from jax.sharding import NamedSharding, PartitionSpec
 
 from meshcut import jax_compat
+from meshcut.hardware.target import Work
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Factor, Rule
@@ -27,7 +28,6 @@ from meshcut.rules.pallas.kernel import nested_equations
 from meshcut.rules.registry import DECOMPOSITIONS, RULES, decomposition, rule
 from meshcut.sharding import Transfer, num_shards
 from meshcut.sharding.mesh import divisors
-from meshcut.target import Work
 
 logger = logging.getLogger(__name__)
 

@@ -15,12 +15,12 @@ import jax.numpy as jnp
 from jax import lax
 from jax.lax import FftType
 
+from meshcut.hardware.target import Work, WorkKind
 from meshcut.ir import Op
 from meshcut.ir.settings import position_type
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import decomposition, rule
-from meshcut.target import Work, WorkKind
 
 # A signal is cut up only if it is long, and there are too few signals to give each device of a large mesh one.
 _LONG_SIGNAL = 1 << 16

@@ -10,11 +10,11 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 
+from meshcut.hardware.target import Work, WorkKind
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.registry import rule
-from meshcut.target import Work, WorkKind
 
 _CUBES = {
     "cholesky": 1 / 3,

@@ -4,11 +4,11 @@ import math
 
 import numpy as np
 
+from meshcut.hardware.target import Work, WorkKind
 from meshcut.ir import Op
 from meshcut.rules.factors import Rule, parallel
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp
-from meshcut.target import Work, WorkKind
 
 _FLOAT8_PAIRS = ({"float8_e4m3fn"}, {"float8_e4m3fn", "float8_e5m2"})
 """The operand types that matrix units multiply in 8 bits. Any others are widened first."""

@@ -9,6 +9,7 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 
+from meshcut.hardware.target import Work
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext, identity
 from meshcut.rules.factors import Dim, Factor, Rule
@@ -25,7 +26,6 @@ from meshcut.rules.helpers.halo import (
 )
 from meshcut.rules.registry import rule
 from meshcut.sharding import ReduceOp, Window, ceil_div
-from meshcut.target import Work
 
 
 def _sweeps(op: Op, sizes: Sequence[int], steps: Sequence[int]) -> list[Sweep]:

@@ -17,13 +17,13 @@ import jax.numpy as jnp
 from jax import lax
 
 from meshcut import jax_compat
+from meshcut.hardware.target import Work
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext, ShardInfo
 from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ReduceOp, ceil_div
-from meshcut.target import Work
 
 
 @decomposition("ragged_dot_general")

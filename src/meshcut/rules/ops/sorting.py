@@ -21,12 +21,12 @@ import numpy as np
 from jax import lax
 
 from meshcut import jax_compat
+from meshcut.hardware.target import Work, WorkKind
 from meshcut.ir import Op
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import rule
-from meshcut.target import Work, WorkKind
 
 _BYTES_PER_COMPARISON = 5
 """The bytes that a device could send in the time of one comparison, which lets `comm_fraction` price the merges."""

@@ -8,12 +8,12 @@ command is killed sooner and the commit goes, the fork has nothing to lose, so `
 import contextlib
 from typing import NamedTuple
 
-from meshcut import checkpoint, rpc
-from meshcut.checkpoint.records import Checkpoint, Parent, Run
+from meshcut import commits, rpc
+from meshcut.commits.records import Checkpoint, Parent, Run
 from meshcut.errors import BadInput
 from meshcut.runtime.config import ParentCommit
 from meshcut.runtime.launch.request import Cluster, Origin, Training
-from meshcut.storage import locate
+from meshcut.storage.kinds import locate
 
 
 class Beginning(NamedTuple):
@@ -39,7 +39,7 @@ class Beginning(NamedTuple):
 
 
 def find_beginning(
-    training: Training, cluster: Cluster, log: checkpoint.CommitLog, pins: contextlib.ExitStack
+    training: Training, cluster: Cluster, log: commits.CommitLog, pins: contextlib.ExitStack
 ) -> Beginning:
     """Returns where the command begins, or refuses its origin. A parent's commit is kept until `pins` is closed."""
     asked, recorded = training.origin, log.run.parent if log.run else None
@@ -83,8 +83,8 @@ def _names(origin: Origin, parent: Parent | None) -> bool:
 
 def _is_kept(parent: Parent) -> bool:
     """Returns whether that very commit can still be read. Another run may have saved the same step in that place."""
-    with checkpoint.storage_of(parent.run_dir).reading():
-        log = checkpoint.open_log(parent.run_dir, skip_damaged=True)
+    with commits.storage_of(parent.run_dir).reading():
+        log = commits.open_log(parent.run_dir, skip_damaged=True)
         return log.run_id == parent.run and any(commit.save == parent.save for commit in log.commits)
 
 
@@ -93,9 +93,9 @@ def _borrow(
 ) -> Beginning:
     run_dir, secret = locate(origin.run_dir), rpc.Secret.read(cluster.secret_file) if cluster.secret_file else None
     if saved := origin.held:
-        run = checkpoint.open_log(run_dir, skip_damaged=True).run_of_commit(saved.commit.save)
+        run = commits.open_log(run_dir, skip_damaged=True).run_of_commit(saved.commit.save)
     else:
-        reader = pins.enter_context(checkpoint.read_saved(run_dir, origin.step, secret=secret))
+        reader = pins.enter_context(commits.read_saved(run_dir, origin.step, secret=secret))
         saved, run = reader.checkpoint, reader.run
         if is_new_fork and "data" not in training.allow_changes:
             reader.doubt_about_data()

@@ -5,10 +5,9 @@ from concurrent.futures import Future, wait
 
 import msgspec
 
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from meshcut.backends.executable import Bundle
-from meshcut.builds import own_build
-from meshcut.checkpoint import Storage
+from meshcut.commits import Storage
 from meshcut.runtime.config import CoordinatorSetup, Welcome
 from meshcut.runtime.launch.agent import raise_if_failed
 from meshcut.runtime.launch.reporter import Reporter
@@ -19,6 +18,7 @@ from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.sharding import ceil_div
+from meshcut.support.builds import own_build
 
 LAST_EVENTS_PATIENCE_S = 5.0
 """Once the agent knows the outcome, the coordinator gets this long to write its last events and exit."""
@@ -28,7 +28,7 @@ def coordinator_setup(
     training: Training,
     cluster: Cluster,
     prepared: PreparedRun,
-    identity: checkpoint.Identity,
+    identity: commits.Identity,
     secret: rpc.Secret,
     timeline_path: str | None,
     events_dir: str,

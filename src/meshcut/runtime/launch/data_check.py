@@ -16,9 +16,9 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.backends.registry import worker_environment
-from meshcut.checkpoint.records import SlurmAllocation
+from meshcut.commits.records import SlurmAllocation
 from meshcut.data import TokenFiles
 from meshcut.data.answers import parse_answers
 from meshcut.data.converting import converted
@@ -36,13 +36,13 @@ from meshcut.job.going_on import GoingOn, Old
 from meshcut.job.hashes import DataRecord
 from meshcut.project.code import JobCode
 from meshcut.runtime.config import JobSource, Program
-from meshcut.runtime.input import cpu_features, rehash, unseen_errors
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
-from meshcut.runtime.os import orphans, processes
+from meshcut.runtime.loader import cpu_features, rehash, unseen_errors
 from meshcut.runtime.protocol.audit import AuditRequest, chain_ends
 from meshcut.runtime.protocol.coordinator.auditing import explain_change
 from meshcut.sharding import Mesh
+from meshcut.system import orphans, processes
 
 POLL_S = 0.05
 
@@ -54,7 +54,7 @@ class DataCheck:
     """
 
     def __init__(
-        self, job: Job, sources: Sequence[Source], training: Training, log: checkpoint.CommitLog, beginning: Beginning
+        self, job: Job, sources: Sequence[Source], training: Training, log: commits.CommitLog, beginning: Beginning
     ) -> None:
         unseen_errors.raise_those_before(getattr(training.job, "batch", None), training.steps)
         self.sample: DataSample = {}
@@ -86,7 +86,7 @@ class DataCheck:
         self.disabled_features = record.disabled_features if record else ()
         self.notes: list[str] = []
         """Where each source goes on, if the data may have changed."""
-        self.commit_of_other_data: checkpoint.Save | None = None
+        self.commit_of_other_data: commits.Save | None = None
         """The commit, if the run may go on from it with other batches."""
         shares_iterator = any(isinstance(each, Streamed) and each.has_one_iterator for each in every)
         self.audit = AuditRequest(
@@ -230,7 +230,7 @@ class DataCheck:
         return {}
 
 
-def audit_alone(program: Program, log: checkpoint.CommitLog, is_stopped: Callable[[], object]) -> None:
+def audit_alone(program: Program, log: commits.CommitLog, is_stopped: Callable[[], object]) -> None:
     """Audits a finished run on this machine, for a command whose agents have all gone. It returns early if stopped."""
     log.refresh()
     for end in chain_ends(log):

@@ -2,20 +2,20 @@
 
 from collections.abc import Callable, Iterable
 
-from meshcut import checkpoint
-from meshcut.checkpoint import descriptions
-from meshcut.checkpoint.log import upgrade
-from meshcut.checkpoint.storages import Storage
+from meshcut import commits
+from meshcut.commits import descriptions
+from meshcut.commits.log import upgrade
+from meshcut.commits.storages import Storage
 from meshcut.errors import MeshcutError
 from meshcut.job import Job
+from meshcut.job.model_folder import ModelFolder
 from meshcut.job.saved_leaves import ORIGINS, UNPROVED
-from meshcut.model_folder import ModelFolder
 from meshcut.runtime.launch.beginning import Beginning
 
 
 def describe_model(
     job: Job,
-    weights: checkpoint.InitialWeights | None,
+    weights: commits.InitialWeights | None,
     beginning: Beginning,
     storage: Storage,
     find_unproved: Callable[[], Iterable[str]] = set,
@@ -31,7 +31,7 @@ def describe_model(
 
 
 def _describe(
-    job: Job, weights: checkpoint.InitialWeights | None, beginning: Beginning, storage: Storage
+    job: Job, weights: commits.InitialWeights | None, beginning: Beginning, storage: Storage
 ) -> ModelFolder | None:
     """A folder leaves out a frozen weight only if the job's own file has it, and no earlier job has trained it."""
     if not (model_folder := job.model_folder):
@@ -48,7 +48,7 @@ def _describe(
     if not (beginning.checkpoint and (run := beginning.run)):
         return describe(())
     try:
-        storage = checkpoint.find_storage(beginning.borrowed.run_dir) if beginning.borrowed else storage
+        storage = commits.find_storage(beginning.borrowed.run_dir) if beginning.borrowed else storage
         earlier = descriptions.read(storage, run.invocation.model)
     except MeshcutError:  # Unless this job gives that very description, any leaf may have been trained.
         is_same = descriptions.name_of(own := describe(())) == run.invocation.model

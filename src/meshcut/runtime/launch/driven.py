@@ -20,19 +20,19 @@ from msgspec.structs import replace
 
 from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.runtime.input.parcels import Answer
+from meshcut.runtime.history.events import Event, Observer
 from meshcut.runtime.launch.plans import uses_bucket, with_bucket_client
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.result import TrainResult
 from meshcut.runtime.launch.train import conclude, launch, located
+from meshcut.runtime.loader.parcels import Answer
 from meshcut.runtime.os.addresses import open_side_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals
 from meshcut.runtime.protocol.caller import Commit, Reply, Request, Settle
 from meshcut.runtime.protocol.calls import NO_LAST_STEP, WITH_CALLS
 from meshcut.runtime.services.caller import CallerService
-from meshcut.runtime.telemetry.events import Event, Observer
-from meshcut.stop_signals import deferring_ctrl_c
+from meshcut.system.stop_signals import deferring_ctrl_c
 
 LOOK_EVERY_S = 0.5
 

@@ -13,26 +13,26 @@ import msgspec
 import numpy as np
 from msgspec import UNSET
 
-from meshcut import checkpoint, compiler
-from meshcut.checkpoint.formats.accounting import refuse_unscaled_codes, refuse_unused
-from meshcut.checkpoint.formats.weight_files import some
-from meshcut.checkpoint.formats.weight_names import name_in_state, outline
-from meshcut.checkpoint.formats.weights import WeightChoice
+from meshcut import commits, compiler
 from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput
-from meshcut.files import any_path
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.frontend.derivation.forms import are_equal
 from meshcut.frontend.derivation.outside import made_without_constants
+from meshcut.hardware.target import Target
 from meshcut.ir.keys import stored_type
 from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import MADE, STEPS, going_on_from
+from meshcut.job.weights import Weights, parse_patterns, parse_sources, with_absolute_paths
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.launch.state_change import refuse_unnamed_drops
 from meshcut.sharding import boxes
-from meshcut.target import Target
-from meshcut.weights import Weights, parse_patterns, parse_sources, with_absolute_paths
+from meshcut.storage.files import any_path
+from meshcut.weights.accounting import refuse_unscaled_codes, refuse_unused
+from meshcut.weights.loading import WeightChoice
+from meshcut.weights.weight_files import some
+from meshcut.weights.weight_names import name_in_state, outline
 
 
 class Start(NamedTuple):
@@ -51,7 +51,7 @@ class Start(NamedTuple):
         array.read(boxes.whole(array.shape), whole := np.empty(array.shape, dtype))
         return whole
 
-    def describe(self) -> checkpoint.InitialWeights:
+    def describe(self) -> commits.InitialWeights:
         """Reads all the arrays, for the checksums that workers go by."""
         return self.choice.describe(with_absolute_paths(self.given))
 
@@ -103,7 +103,7 @@ def choose_start(
 
 def initial_weights(
     training: Training, job: Job, options: compiler.Options, beginning: Beginning
-) -> tuple[checkpoint.InitialWeights | None, list[str]]:
+) -> tuple[commits.InitialWeights | None, list[str]]:
     """Returns the weights that step 0 of a run starts from, and notes for the user.
 
     The run remembers its flags, and uses them whenever `init` runs: until there is a commit, and when the state gains
@@ -160,7 +160,7 @@ def initial_weights(
 
 
 def unproved_leaves(
-    job: Job, options: compiler.Options, weights: checkpoint.InitialWeights | None, beginning: Beginning
+    job: Job, options: compiler.Options, weights: commits.InitialWeights | None, beginning: Beginning
 ) -> set[str]:
     """Returns the leaves that began with other arrays than those which the job's own code would load into them now.
 
@@ -187,8 +187,8 @@ def unproved_leaves(
 
 def _gives_the_same(
     start: Start,
-    found: checkpoint.InitialWeights,
-    recorded: checkpoint.InitialWeights,
+    found: commits.InitialWeights,
+    recorded: commits.InitialWeights,
     given: tuple[Weights, ...],
     is_same_state: bool,
 ) -> bool:
@@ -211,8 +211,8 @@ def _gives_the_same(
 def _refuse_if_needed(
     gone: Sequence[Weights],
     graph: InitGraph,
-    recorded: checkpoint.InitialWeights,
-    found: checkpoint.InitialWeights | None,
+    recorded: commits.InitialWeights,
+    found: commits.InitialWeights | None,
     committed: Collection[str],
 ) -> None:
     """Refuses a new leaf that follows from one which weights that are gone may have given."""
@@ -227,7 +227,7 @@ def _refuse_if_needed(
         )
 
 
-def _has_leaves_of(run: checkpoint.Run, job: Job, options: compiler.Options) -> bool:
+def _has_leaves_of(run: commits.Run, job: Job, options: compiler.Options) -> bool:
     return _init_of(job, options).leaves.keys() == run.schema.by_name.keys()
 
 
@@ -289,7 +289,7 @@ def _refuse_if_made_anew(graph: InitGraph, choice: WeightChoice, committed: Coll
         )
 
 
-def _refuse_if_moved(training: Training, saved: checkpoint.Schema, graph: InitGraph, flagged: Sequence[str]) -> None:
+def _refuse_if_moved(training: Training, saved: commits.Schema, graph: InitGraph, flagged: Sequence[str]) -> None:
     """Refuses to drop leaves that the job may still have under other names, unless `--init-from` gives those.
 
     Weights that it gives under new names get a new optimizer, so zeros in other parts of the state then do not count.

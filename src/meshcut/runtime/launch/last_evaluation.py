@@ -2,14 +2,14 @@
 
 from collections.abc import Sequence
 
+from meshcut.runtime.history.events import Observer, decode_events
+from meshcut.runtime.history.location import history_of
 from meshcut.runtime.launch import train as launching
 from meshcut.runtime.launch.inspecting.evaluating import evaluate
 from meshcut.runtime.launch.inspecting.scratch import Subject
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.result import TrainResult
-from meshcut.runtime.telemetry.events import Observer, decode_events
-from meshcut.runtime.telemetry.history import history_of
 
 
 def train(

@@ -17,8 +17,8 @@ import numpy as np
 
 from meshcut.backends.executable import Bundle, Leaf
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.runtime.os import processes
 from meshcut.runtime.services.in_process import InProcessMesh
+from meshcut.system import processes
 
 T = TypeVar("T")
 Chore = Callable[[], object]

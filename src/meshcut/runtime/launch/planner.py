@@ -10,7 +10,7 @@ import sys
 import warnings
 from pathlib import Path
 
-from meshcut.runtime.os import orphans, processes
+from meshcut.system import orphans, processes
 
 NICENESS = 4
 """It gives way to the workers, but not so far that a run which needs a plan waits long for it on a busy machine."""

@@ -15,8 +15,8 @@ from meshcut import compiler
 from meshcut.backends.accelerator.drivers import require_trainable
 from meshcut.backends.accelerator.stand_in import with_stand_ins
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import InitialWeights, Run, open_log
-from meshcut.checkpoint.course import Course, Resize, StoredPlan
+from meshcut.commits import InitialWeights, Run, open_log
+from meshcut.commits.course import Course, Resize, StoredPlan
 from meshcut.compiler.shapes import compile_later_shapes
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.job import Job, as_target
@@ -24,13 +24,13 @@ from meshcut.job.saved_leaves import going_on_from
 from meshcut.job.target_devices import on_host
 from meshcut.project.command import copied
 from meshcut.runtime.config import ParentCommit, Program
-from meshcut.runtime.input.loader import build_from_file
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
+from meshcut.runtime.loader.batch_loader import build_from_file
 from meshcut.runtime.other_plans import Certified, OtherPlans, PlannerSetup, PlanOrder, Shrinkable, describe_plan
 from meshcut.runtime.services.plan_keeper import read_records, write_record
 from meshcut.sharding import Mesh
-from meshcut.storage import BUCKET_CLIENT_BYTES, bucket_url, locate
+from meshcut.storage.kinds import BUCKET_CLIENT_BYTES, bucket_url, locate
 
 Build = Callable[[dict[str, int]], Job]
 """Builds the job for a mesh."""

@@ -2,13 +2,13 @@
 
 from msgspec import UNSET
 
-from meshcut import checkpoint
-from meshcut.checkpoint.records import Bar
+from meshcut import commits
+from meshcut.commits.records import Bar
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.protocol.policy import Policy
 
 
-def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Policy, list[str]]:
+def choose_policy(training: Training, cluster: Cluster, log: commits.CommitLog) -> tuple[Policy, list[str]]:
     """Returns the policy, and the flags that were left out and are taken from the run and not from the defaults."""
     flags = [field for field in Policy.__struct_fields__ if field != "lifted_bars"]
     asked = {field: getattr(cluster if field in ("copies", "survive") else training, field) for field in flags}
@@ -19,7 +19,7 @@ def choose_policy(training: Training, cluster: Cluster, log: checkpoint.CommitLo
     return remembered.choosing(given), [remembered.describe(field) for field in inherited]
 
 
-def _lifted_bars(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> tuple[Bar, ...]:
+def _lifted_bars(training: Training, cluster: Cluster, log: commits.CommitLog) -> tuple[Bar, ...]:
     """Returns the bars that this command lifts. A command that no other machine can join lifts its own machine's."""
     names = training.readmit if cluster.secret_file else {*training.readmit, cluster.machine}
     return tuple(bar for bar in log.bars if bar.machine in names)

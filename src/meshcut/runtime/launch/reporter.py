@@ -9,15 +9,15 @@ from collections.abc import Sequence
 from msgspec.structs import asdict, replace
 
 from meshcut.backends.executable import Bundle
-from meshcut.media import Decode, texts_of
-from meshcut.runtime.input.errands import Errands
+from meshcut.metrics.media import Decode, texts_of
+from meshcut.runtime.history.events import Event, EventTail, Observer, append_lines, decode_events, encode_event
+from meshcut.runtime.history.known_lines import RecentLines
+from meshcut.runtime.history.trimming import Hold, may_be_trimmed
+from meshcut.runtime.history.usage import Usage
 from meshcut.runtime.launch.result import StepTimes, TrainResult
+from meshcut.runtime.loader.errands import Errands
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.plans import BOUNDS, worst
-from meshcut.runtime.telemetry.events import Event, EventTail, Observer, append_lines, decode_events, encode_event
-from meshcut.runtime.telemetry.known_lines import RecentLines
-from meshcut.runtime.telemetry.trimming import Hold, may_be_trimmed
-from meshcut.runtime.telemetry.usage import Usage
 
 
 class Reporter:

@@ -13,24 +13,24 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from msgspec import UNSET, UnsetType
 
-from meshcut import storage
 from meshcut.backends.registry import check_engine
-from meshcut.checkpoint import Checkpoint, Etcd, Run, Storage, storage_of
+from meshcut.commits import Checkpoint, Etcd, Run, Storage, storage_of
 from meshcut.data.answers import parse_answers
 from meshcut.errors import BadInput, require_utf8
+from meshcut.hardware.target import Target
 from meshcut.job.hashes import DataRecord
 from meshcut.job.jax_settings import callers_settings
-from meshcut.plain_numbers import convert_fields
+from meshcut.job.weights import Patterns, Renamings, Sources, Weights, parse_sources
 from meshcut.project.code import JobCode
 from meshcut.project.entering import copy_of
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
+from meshcut.runtime.history.timeline import Tracing
 from meshcut.runtime.protocol.findings import Inspection
 from meshcut.runtime.protocol.messages import Timing
-from meshcut.runtime.telemetry.timeline import Tracing
 from meshcut.sharding import Mesh
-from meshcut.target import Target
-from meshcut.weights import Patterns, Renamings, Sources, Weights, parse_sources
+from meshcut.storage import kinds as storage
+from meshcut.support.plain_numbers import convert_fields
 
 if TYPE_CHECKING:
     from meshcut.compiler import Compiled

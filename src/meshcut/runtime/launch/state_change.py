@@ -4,10 +4,10 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from meshcut.checkpoint import Schema
-from meshcut.checkpoint.formats.weight_files import some
-from meshcut.checkpoint.formats.weight_names import outline
+from meshcut.commits import Schema
 from meshcut.errors import BadInput
+from meshcut.weights.weight_files import some
+from meshcut.weights.weight_names import outline
 
 
 class StateChange(NamedTuple):

@@ -7,11 +7,11 @@ what its owner has built it to, and there only the room matters (journal/surviva
 import math
 from typing import NamedTuple
 
-from meshcut.checkpoint import Schema, Storage
+from meshcut.commits import Schema, Storage
 from meshcut.errors import BadInput
 from meshcut.runtime.protocol.policy import Policy
-from meshcut.storage import Medium, medium_of
-from meshcut.units import describe_bytes
+from meshcut.storage.kinds import Medium, medium_of
+from meshcut.support.units import describe_bytes
 
 WHOLE_SAVES = 2
 """Shared storage must have room for the latest commit, and for the whole save that a planned restart adds."""

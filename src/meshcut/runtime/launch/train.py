@@ -21,16 +21,17 @@ from typing import NamedTuple
 
 import msgspec
 
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
-from meshcut.checkpoint import last_seen, remembered_etcd
-from meshcut.checkpoint.replication.sites import has_local_copies
+from meshcut.commits import last_seen, remembered_etcd
+from meshcut.commits.replication.sites import has_local_copies
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
-from meshcut.forks import kept_from_forks
-from meshcut.permissions import refuse_if_exposed
 from meshcut.project.command import copied
 from meshcut.runtime.config import JobSource
+from meshcut.runtime.history.events import Observer
+from meshcut.runtime.history.location import history_of
+from meshcut.runtime.history.timeline import read_timeline
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
 from meshcut.runtime.launch.reporter import Reporter
@@ -46,17 +47,16 @@ from meshcut.runtime.launch.run_record import (
     record_run,
 )
 from meshcut.runtime.launch.survival import Exposure, refuse_unless_survivable
-from meshcut.runtime.os import processes
 from meshcut.runtime.os.addresses import open_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
 from meshcut.runtime.other_plans import describe_cost
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.services import admission
-from meshcut.runtime.telemetry.events import Observer
-from meshcut.runtime.telemetry.history import history_of
-from meshcut.runtime.telemetry.timeline import read_timeline
-from meshcut.storage import bucket_url, locate
-from meshcut.threads import in_background
+from meshcut.storage.kinds import bucket_url, locate
+from meshcut.storage.permissions import refuse_if_exposed
+from meshcut.system import processes
+from meshcut.system.forks import kept_from_forks
+from meshcut.system.threads import in_background
 
 ASK_OTHERS_S = 1.5
 """How long the other coordinators have to say which run they serve. Those that are still starting cannot."""
@@ -80,7 +80,7 @@ class Launched(NamedTuple):
     training: Training
     cluster: Cluster
     prepared: PreparedRun
-    log: checkpoint.CommitLog
+    log: commits.CommitLog
     secret: rpc.Secret
     coordinator: Supervised
     agent: Supervised | None
@@ -234,7 +234,7 @@ def launch(
         # With other machines the coordinator must run even if nothing is left to do, to tell their agents so.
         if not cluster.needs_other_machines(training):
             if damage:
-                raise checkpoint.Damaged(damage)
+                raise commits.Damaged(damage)
             idle = f"Nothing is left to do: step {latest.step} is committed, and --steps is the total."
             reporter.record("resume", step=latest.step, generation=log.generation)
             if not prepared.audit.is_owed(log.audit) and not (log.audit and log.audit.is_open):
@@ -301,12 +301,12 @@ def conclude(launched: Launched) -> TrainResult:
     return reporter.result(bundle, outcome, stopped_by)
 
 
-def _as_logged(outcome: Outcome, log: checkpoint.CommitLog, stopped_by: int) -> Outcome:
+def _as_logged(outcome: Outcome, log: commits.CommitLog, stopped_by: int) -> Outcome:
     """Returns a stopped command's outcome with the log's latest commit, which only a leader has kept up with."""
     try:
         log.refresh()
         latest = log.latest
-    except (checkpoint.LogUnavailable, checkpoint.Damaged):
+    except (commits.LogUnavailable, commits.Damaged):
         if outcome.committed_step is None and not outcome.unsaved:
             raise Stopped(stopped_by) from None
         return outcome
@@ -315,12 +315,12 @@ def _as_logged(outcome: Outcome, log: checkpoint.CommitLog, stopped_by: int) -> 
     return outcome
 
 
-def _is_done(training: Training, log: checkpoint.CommitLog) -> bool:
+def _is_done(training: Training, log: commits.CommitLog) -> bool:
     latest = log.as_proposed().latest
     return latest is not None and latest.step >= training.steps
 
 
-def _verify_from_own_disk(storage: checkpoint.Storage, log: checkpoint.CommitLog, why: str) -> None:
+def _verify_from_own_disk(storage: commits.Storage, log: commits.CommitLog, why: str) -> None:
     """Reads the last commit without the other machines, since a run must not end well on one that may be lost."""
     log.refresh()
     last = log.checkpoint()
@@ -328,18 +328,18 @@ def _verify_from_own_disk(storage: checkpoint.Storage, log: checkpoint.CommitLog
     try:
         with storage.shards().reader(last) as reader:
             reader.verify()
-    except (checkpoint.Damaged, checkpoint.Unreachable):
+    except (commits.Damaged, commits.Unreachable):
         raise MeshcutError(
             f"Step {last.commit.step} is committed, but its shards could not be verified: {why}. "
             "Run the same command again with the other machines' agents. `meshcut status` needs none of them."
         ) from None
 
 
-def _confirm_last_commit(training: Training, cluster: Cluster, log: checkpoint.CommitLog) -> str | None:
+def _confirm_last_commit(training: Training, cluster: Cluster, log: commits.CommitLog) -> str | None:
     """Reads the commit with which the command is to end, and returns why it cannot, or else goes back to it."""
     try:
         cluster.storage(training.run_dir).verify(log.as_proposed().checkpoint())
-    except (checkpoint.Damaged, checkpoint.Unreachable) as error:
+    except (commits.Damaged, commits.Unreachable) as error:
         return str(error)
     if training.from_step is not None:
         log.roll_back()
@@ -360,7 +360,7 @@ def _secret_of(training: Training, cluster: Cluster) -> Iterator[rpc.Secret]:
     except (BadInput, DoesNotFit):
         if made:
             with contextlib.suppress(BadInput):
-                checkpoint.refuse_if_live(training.run_dir)  # The command that has the run may have read the secret.
+                commits.refuse_if_live(training.run_dir)  # The command that has the run may have read the secret.
                 Path(made).unlink(missing_ok=True)
         raise
 
@@ -371,7 +371,7 @@ def _job_source(training: Training, secret: rpc.Secret, reporter: Reporter, stac
         stack.enter_context(copied(training.job_file))
         return training.job_source
     from meshcut.job import Job
-    from meshcut.runtime.input.remote_job import serve_batches
+    from meshcut.runtime.loader.remote_job import serve_batches
 
     job = Job.like(training.job, training.job_source.mesh)
     address = stack.enter_context(serve_batches(job, secret, reporter.errands, has_loop=bool(training.caller_port)))
@@ -417,21 +417,21 @@ def _check_etcd_name(training: Training, cluster: Cluster, claims: bool) -> None
         cluster.storage(training.run_dir).check_name(cluster.machine, claims)
 
 
-def _check_serves_same_run(training: Training, cluster: Cluster, theirs: checkpoint.Identity) -> None:
+def _check_serves_same_run(training: Training, cluster: Cluster, theirs: commits.Identity) -> None:
     """Refuses a standby whose log is not the one that another coordinator is using."""
     advice = "Give all coordinators one directory on a shared file system, or the same --etcd and --etcd-name."
     if theirs.etcd_name != cluster.storage(training.run_dir).log_name:
         raise BadInput(f"Another of the --coordinators keeps the commit log in {theirs.log_place}. {advice}")
     try:
-        with contextlib.suppress(OSError, checkpoint.LogUnavailable):
+        with contextlib.suppress(OSError, commits.LogUnavailable):
             cluster.storage(training.run_dir).shards().ownership.check(theirs)
-    except checkpoint.WrongDirectory as problem:
+    except commits.WrongDirectory as problem:
         raise BadInput(f"Another of the --coordinators is running, and {problem}. {advice}") from None
 
 
 def _record(
     training: Training, cluster: Cluster, source: JobSource, prepared: PreparedRun, reporter: Reporter
-) -> tuple[PreparedRun, checkpoint.CommitLog]:
+) -> tuple[PreparedRun, commits.CommitLog]:
     """Records the run in its log and its directory. If a standby has just recorded it, that plan is adopted."""
     from meshcut.runtime.launch.prepare import prepare_run
 

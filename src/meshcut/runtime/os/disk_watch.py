@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-from meshcut.checkpoint import Disk
-from meshcut.runtime.os import processes
+from meshcut.commits import Disk
+from meshcut.system import processes
 
 T = TypeVar("T")
 

@@ -19,7 +19,7 @@ import msgspec
 
 from meshcut.backends.registry import worker_environment
 from meshcut.runtime.config import ChildSetup
-from meshcut.runtime.os import processes
+from meshcut.system import processes
 
 PACKET_BYTES = 1 << 17
 WATCH_EVERY_S = 1.0

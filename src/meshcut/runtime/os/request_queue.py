@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from meshcut.rpc import BlockingChannel, ChannelClosed
-from meshcut.threads import start_helper
+from meshcut.system.threads import start_helper
 
 R = TypeVar("R")
 

@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Retained
+from meshcut.commits import Retained
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.machine import Agent

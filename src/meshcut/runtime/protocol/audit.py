@@ -8,8 +8,8 @@ its audit was over, because an audit may take longer than any allocation.
 import msgspec
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Checkpoint, CommitLog
-from meshcut.checkpoint.records import Audit, SlurmAllocation
+from meshcut.commits import Checkpoint, CommitLog
+from meshcut.commits.records import Audit, SlurmAllocation
 from meshcut.job.hashes import DataRecord
 
 

@@ -10,8 +10,8 @@ from typing import Any, cast
 import msgspec
 import numpy as np
 
-from meshcut import media
 from meshcut.backends.executable import is_reported
+from meshcut.metrics import media
 
 MAX_JSON_COST = 1 << 20
 """The most numbers in one event. The coordinator renews no lease while it converts them, which takes about 0.2 s."""

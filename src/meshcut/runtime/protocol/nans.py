@@ -14,7 +14,7 @@ The NaNs that `init` made are not reported, and neither are those that spread th
 from collections import Counter
 from collections.abc import Iterable
 
-from meshcut.checkpoint.records import NanCounts
+from meshcut.commits.records import NanCounts
 from meshcut.runtime.protocol.messages import NanChanges
 
 

@@ -14,8 +14,8 @@ To agents, another plan is another program. So each plan gets new workers, which
 import msgspec
 
 from meshcut.backends.executable import BOUNDS
-from meshcut.checkpoint import Schema
-from meshcut.checkpoint.course import StoredPlan
+from meshcut.commits import Schema
+from meshcut.commits.course import StoredPlan
 
 SHRINK_AFTER_S = 60.0
 """The default for how long a run waits for missing machines before it goes on without them."""

@@ -5,9 +5,9 @@ from typing import Any, Literal
 
 import msgspec
 
-from meshcut.checkpoint import Run
-from meshcut.checkpoint.log.retention import OLDER_COMMITS, RECENT_COMMITS
-from meshcut.checkpoint.records import Bar
+from meshcut.commits import Run
+from meshcut.commits.log.retention import OLDER_COMMITS, RECENT_COMMITS
+from meshcut.commits.records import Bar
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 from meshcut.runtime.protocol.plans import SHRINK_AFTER_S
 from meshcut.runtime.protocol.repeats import DEFAULT_SHARE

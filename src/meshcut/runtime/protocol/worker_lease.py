@@ -19,7 +19,7 @@ A worker that has aborted never regains a lease in the same generation.
 
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Save
+from meshcut.commits import Save
 from meshcut.runtime.protocol.events import AgentGone, Effect, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import (
     Abort,

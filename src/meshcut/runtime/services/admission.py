@@ -10,13 +10,13 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from meshcut.backends.registry import numerics_differences
-from meshcut.builds import own_build
 from meshcut.errors import BadInput
-from meshcut.permissions import exposure
 from meshcut.runtime.config import Hello, Welcome
-from meshcut.storage import bucket_url
+from meshcut.storage.kinds import bucket_url
+from meshcut.storage.permissions import exposure
+from meshcut.support.builds import own_build
 
 DIRECTORY_ADVICE = (
     "Give it the --run-dir of `meshcut train`, in a bucket or on a shared file system. With --etcd, give each run a "
@@ -57,18 +57,18 @@ def check_machine(welcome: Welcome, machine: str, engine: str) -> None:
         )
 
 
-async def directory_problem(run_dir: str, identity: checkpoint.Identity, timeout_s: float) -> str | None:
+async def directory_problem(run_dir: str, identity: commits.Identity, timeout_s: float) -> str | None:
     """Returns why the directory is not the run's, or None if it is or if the disk does not say in time.
 
     A disk that fails or is stuck gets the benefit of the doubt, because every write checks the directory again.
     """
     try:
-        with contextlib.suppress(OSError, checkpoint.LogUnavailable):  # TimeoutError is an OSError.
+        with contextlib.suppress(OSError, commits.LogUnavailable):  # TimeoutError is an OSError.
             async with asyncio.timeout(timeout_s):
                 if not bucket_url(run_dir) and (problem := await asyncio.to_thread(exposure, run_dir, True)):
-                    raise checkpoint.WrongDirectory(problem.removesuffix("."))
-                await asyncio.to_thread(checkpoint.storage_of(run_dir).shards().ownership.check, identity)
-    except checkpoint.WrongDirectory as problem:
+                    raise commits.WrongDirectory(problem.removesuffix("."))
+                await asyncio.to_thread(commits.storage_of(run_dir).shards().ownership.check, identity)
+    except commits.WrongDirectory as problem:
         return str(problem)
     return None
 

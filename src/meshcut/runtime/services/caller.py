@@ -20,7 +20,7 @@ import numpy as np
 from meshcut import rpc
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import Hello, NewProgram, Program
-from meshcut.runtime.input.parcels import Parcels
+from meshcut.runtime.loader.parcels import Parcels
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.caller import Action, Caller, Reply, Request, SendOrder
 from meshcut.runtime.protocol.calls import Attending, Piece, Standing, Wishes

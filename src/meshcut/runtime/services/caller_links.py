@@ -7,13 +7,13 @@ from collections.abc import Iterable
 
 from meshcut import rpc
 from meshcut.runtime.config import AgentSetup, Hello, NewProgram
-from meshcut.runtime.input.parcels import order_header
-from meshcut.runtime.os.processes import MemoryFile
+from meshcut.runtime.loader.parcels import order_header
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.calls import Attending, Order, OrderArrived, Piece, Standing, Wishes
 from meshcut.runtime.protocol.events import Record
 from meshcut.runtime.services.downloads import Downloads
 from meshcut.runtime.services.event_loop import EventLoop, connections
+from meshcut.system.processes import MemoryFile
 
 PIECE_BYTES = 1 << 19
 

@@ -8,13 +8,13 @@ from collections.abc import Callable
 
 from meshcut import rpc
 from meshcut.runtime.config import ChildSetup
-from meshcut.runtime.os import processes
+from meshcut.runtime.history.timeline import Traced
 from meshcut.runtime.os.fork_client import Exited, Forked, ForkServer, Notice
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import BatchesReady, FromChild, SetBatchReady
 from meshcut.runtime.services.event_loop import EventLoop
-from meshcut.runtime.telemetry.timeline import Traced
-from meshcut.threads import in_background
+from meshcut.system import processes
+from meshcut.system.threads import in_background
 
 
 class Children:

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 
 from meshcut import rpc
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import (
+from meshcut.commits import (
     Commit,
     Identity,
     Placement,
 )
-from meshcut.checkpoint.shards.shard_file import NO_FILE
+from meshcut.commits.shards.shard_file import NO_FILE
 from meshcut.runtime.config import (
     CoordinatorSetup,
     FetchCommits,

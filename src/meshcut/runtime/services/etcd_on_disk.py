@@ -9,11 +9,11 @@ from urllib.parse import urlsplit
 
 import psutil
 
-from meshcut.checkpoint import remembered_etcd
-from meshcut.checkpoint.replication.sites import DIRECTORY_ID_FILE
+from meshcut.commits import remembered_etcd
+from meshcut.commits.replication.sites import DIRECTORY_ID_FILE
 from meshcut.errors import MeshcutError
 from meshcut.runtime.os.addresses import is_loopback
-from meshcut.storage import drive_of, is_rehearsal
+from meshcut.storage.kinds import drive_of, is_rehearsal
 
 _USUAL_PLACES = ("/var/lib/etcd", "/var/lib/etcd/default", "/var/lib/meshcut-etcd")
 

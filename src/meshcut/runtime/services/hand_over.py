@@ -6,11 +6,11 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from meshcut import rpc
-from meshcut.checkpoint import CopyService, Machine, Placement, Save, Shards
-from meshcut.checkpoint.failures import BadCopy, WrongDirectory
-from meshcut.checkpoint.replication.copies import HEAL_THREADS
-from meshcut.checkpoint.replication.hand_over import hand_over, held_shards
-from meshcut.checkpoint.shards.peers import PeersPool, Pull
+from meshcut.commits import CopyService, Machine, Placement, Save, Shards
+from meshcut.commits.failures import BadCopy, WrongDirectory
+from meshcut.commits.replication.copies import HEAL_THREADS
+from meshcut.commits.replication.hand_over import hand_over, held_shards
+from meshcut.commits.shards.peers import PeersPool, Pull
 from meshcut.runtime.config import KeptCommit
 
 

@@ -17,14 +17,14 @@ from meshcut import rpc
 from meshcut.backends.executable import Bundle
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ChildSetup, JobSource, Program
-from meshcut.runtime.input.parcels import ORDER_BYTES, Answer, Parcel, Parcels, order_header
-from meshcut.runtime.os import processes
+from meshcut.runtime.loader.parcels import ORDER_BYTES, Answer, Parcel, Parcels, order_header
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.alone import FOREVER_S, PROGRAM, LoneMesh
 from meshcut.runtime.protocol.calls import Order, OrderArrived, SendResults
 from meshcut.runtime.services.children import Children
 from meshcut.runtime.services.event_loop import EventLoop
+from meshcut.system import processes
 
 T = TypeVar("T")
 

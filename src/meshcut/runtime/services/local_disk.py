@@ -11,7 +11,7 @@ import msgspec
 
 from meshcut import rpc
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import (
+from meshcut.commits import (
     CopyService,
     Machine,
     Placement,
@@ -21,9 +21,9 @@ from meshcut.checkpoint import (
     Shards,
     Storage,
 )
-from meshcut.checkpoint.failures import BadCopy, CopyRefused, WrongDirectory
-from meshcut.checkpoint.locks import allow_pins
-from meshcut.checkpoint.replication.copies import remember_address, remembered_address
+from meshcut.commits.failures import BadCopy, CopyRefused, WrongDirectory
+from meshcut.commits.locks import allow_pins
+from meshcut.commits.replication.copies import remember_address, remembered_address
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
     AgentSetup,

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
-from meshcut.checkpoint import (
+from meshcut.commits import (
     CommitLog,
     Damaged,
     Fenced,
@@ -21,15 +21,15 @@ from meshcut.checkpoint import (
     WrongDirectory,
     last_seen,
 )
-from meshcut.checkpoint.log.retention import least_room
-from meshcut.checkpoint.replication.log_copier import LogCopier
-from meshcut.checkpoint.replication.recount import Census
+from meshcut.commits.log.retention import least_room
+from meshcut.commits.replication.log_copier import LogCopier
+from meshcut.commits.replication.recount import Census
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import CoordinatorSetup, events_dir_of
+from meshcut.runtime.history.events import append_lines, encode_event
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services.log_requests import answer, check_copies
-from meshcut.runtime.telemetry.events import append_lines, encode_event
-from meshcut.threads import in_background
+from meshcut.system.threads import in_background
 
 NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
 LAST_COPIES_PATIENCE_S = 2.0

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from meshcut.checkpoint import (
+from meshcut.commits import (
     Commit,
     CommitLog,
     LogUnavailable,
@@ -13,9 +13,9 @@ from meshcut.checkpoint import (
     Save,
     SaveFailed,
 )
-from meshcut.checkpoint.course import Course, Resize
-from meshcut.checkpoint.replication.recount import Answer, Loss, recount
-from meshcut.checkpoint.shards.peers import ShowCopies
+from meshcut.commits.course import Course, Resize
+from meshcut.commits.replication.recount import Answer, Loss, recount
+from meshcut.commits.shards.peers import ShowCopies
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import (
     ADMISSION,

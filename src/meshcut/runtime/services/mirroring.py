@@ -11,12 +11,12 @@ from collections.abc import Callable
 
 from meshcut import rpc
 from meshcut.runtime.config import CoordinatorSetup, EventLines, HistoryPlace, Welcome, events_dir_of
+from meshcut.runtime.history.bookmark import Bookmark, bookmark_at
+from meshcut.runtime.history.events import BLOCK_BYTES, EventTail, events_path
+from meshcut.runtime.history.trimming import Hold
 from meshcut.runtime.protocol.messages import StandingBy
 from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.event_loop import connections
-from meshcut.runtime.telemetry.bookmark import Bookmark, bookmark_at
-from meshcut.runtime.telemetry.events import BLOCK_BYTES, EventTail, events_path
-from meshcut.runtime.telemetry.trimming import Hold
 
 MIRROR_EVERY_S = 0.1
 MIRROR_PART_BYTES = 1 << 17

@@ -17,15 +17,15 @@ from typing import TypeVar
 
 import msgspec
 
-from meshcut.checkpoint.course import Course
+from meshcut.commits.course import Course
 from meshcut.runtime.config import CoordinatorSetup
-from meshcut.runtime.os import processes
 from meshcut.runtime.other_plans import Certified, PlannerSetup, PlanOrder
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.plans import Plan
 from meshcut.runtime.services.event_loop import TICK_S, EventLoop
-from meshcut.threads import in_background
+from meshcut.system import processes
+from meshcut.system.threads import in_background
 
 PLANNER = "meshcut.runtime.launch.planner"
 MOST_DEATHS = 3

@@ -14,16 +14,16 @@ from msgspec.structs import replace
 
 from meshcut import rpc
 from meshcut.backends.executable import Bundle
-from meshcut.checkpoint import storage_of
+from meshcut.commits import storage_of
 from meshcut.errors import MeshcutError
+from meshcut.runtime.history import profiles
+from meshcut.runtime.history.timeline import Outline, TracedAt, TraceSteps, affordable_steps, timeline_of
+from meshcut.runtime.history.usage import MachineUsage, Usage, combine
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol.messages import Status
 from meshcut.runtime.services.children import Children
 from meshcut.runtime.services.event_loop import FEW_MACHINES
-from meshcut.runtime.telemetry import profiles
-from meshcut.runtime.telemetry.timeline import Outline, TracedAt, TraceSteps, affordable_steps, timeline_of
-from meshcut.runtime.telemetry.usage import MachineUsage, Usage, combine
-from meshcut.threads import in_background, read_status
+from meshcut.system.threads import in_background, read_status
 
 T = TypeVar("T")
 

@@ -19,7 +19,8 @@ from typing import Any, TypeVar
 from meshcut.backends.interface import Device, Waits
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
 from meshcut.runtime.config import ChildSetup, events_dir_of
-from meshcut.runtime.os import processes
+from meshcut.runtime.history.events import append_lines, encode_event
+from meshcut.runtime.history.timeline import Recorder, Traced, TraceSteps
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import (
@@ -34,10 +35,9 @@ from meshcut.runtime.protocol.messages import (
     ToWorker,
 )
 from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease
-from meshcut.runtime.telemetry.events import append_lines, encode_event
-from meshcut.runtime.telemetry.timeline import Recorder, Traced, TraceSteps
 from meshcut.runtime.worker.device import fault_of
-from meshcut.threads import start_helper
+from meshcut.system import processes
+from meshcut.system.threads import start_helper
 
 T = TypeVar("T")
 

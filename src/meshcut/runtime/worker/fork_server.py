@@ -18,17 +18,17 @@ import msgspec
 
 from meshcut.backends.registry import backend_for
 from meshcut.runtime.config import ChildSetup
-from meshcut.runtime.os import orphans, processes
 from meshcut.runtime.os.fork_client import PACKET_BYTES, Exited, Fork, Forked, KillAll, KillChild, Notice
 from meshcut.runtime.worker import train_loop  # noqa: F401  (imported once, for all workers)
+from meshcut.system import orphans, processes
 
 ORPHAN_GRACE_S = 3.0
 """When the agent dies, its workers get this long to report their aborts."""
 
 _MODULES = {
     "worker": "meshcut.runtime.worker.train_loop",
-    "loader": "meshcut.runtime.input.loader",
-    "auditor": "meshcut.runtime.input.auditor",
+    "loader": "meshcut.runtime.loader.batch_loader",
+    "auditor": "meshcut.runtime.loader.auditor",
 }
 """For each role, the module whose `main` a child runs."""
 

@@ -14,9 +14,9 @@ from typing import NoReturn
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import backend_for
 from meshcut.errors import MeshcutError
-from meshcut.runtime.os import processes
 from meshcut.runtime.protocol.messages import Cause, Fault
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
+from meshcut.system import processes
 
 BACKSTOP_SLACK_BYTES = 256 << 20
 """The kernel's limit on a worker's memory is this much looser, because it counts reserves that are never touched."""

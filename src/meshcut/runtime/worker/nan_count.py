@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from meshcut.backends.executable import may_hold_nans
 from meshcut.backends.interface import Block, BlockIndex, Device
-from meshcut.checkpoint import Schema
+from meshcut.commits import Schema
 from meshcut.runtime.protocol.messages import NanChanges
 
 

@@ -12,12 +12,12 @@ from functools import partial
 import numpy as np
 
 from meshcut.backends.interface import Block, Device
-from meshcut.runtime.input.block_files import read_block
-from meshcut.runtime.input.parcels import ORDER_BYTES, Parcel, Parcels, read_order
-from meshcut.runtime.os import processes
+from meshcut.runtime.loader.block_files import read_block
+from meshcut.runtime.loader.parcels import ORDER_BYTES, Parcel, Parcels, read_order
 from meshcut.runtime.protocol.calls import Order
 from meshcut.runtime.protocol.messages import Join
 from meshcut.runtime.worker.agent_link import GenerationOver
+from meshcut.system import processes
 
 
 class WorkerOrders:

@@ -5,11 +5,11 @@ import time
 
 import msgspec
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.backends.interface import Block, Device
 from meshcut.errors import BadInput
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.input.parcels import Parcels
+from meshcut.runtime.loader.parcels import Parcels
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
@@ -100,13 +100,13 @@ class Participant:
     def _diagnose(self, join: m.Join, error: Exception) -> Fault:
         """Classifies an exception. If the device has seen a fault, the exception is only its consequence."""
         generation, rank = join.lease.generation, join.rank
-        if isinstance(error, checkpoint.Unreachable):
+        if isinstance(error, commits.Unreachable):
             # On a shared file system it is this machine that cannot read. With local disks it is some other one.
             suspect = None if join.start.placement and join.start.checkpoint else rank
             return Fault(Cause.MACHINE, str(error), suspect, awaits_shards=suspect is None)
         if isinstance(error, SlotLost):
             return Fault(Cause.SLOT, f"the slot of step {join.start.step} for worker {rank} {error}")
-        if isinstance(error, checkpoint.Damaged | BadInput):
+        if isinstance(error, commits.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"
         return fault_of(self._device, generation) or Fault(Cause.ERROR, reason, rank)

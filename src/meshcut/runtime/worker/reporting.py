@@ -7,9 +7,9 @@ import numpy as np
 from meshcut.backends.effects import Transcript, count_arrays
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Block, Device
-from meshcut.combining import Totals, unmarked
+from meshcut.metrics.combining import Totals, unmarked
 from meshcut.runtime.config import Program
-from meshcut.runtime.input.sets import batch_at
+from meshcut.runtime.loader.sets import batch_at
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.messages import StepMetrics
 from meshcut.runtime.protocol.metrics import Metrics, to_message

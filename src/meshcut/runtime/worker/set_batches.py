@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 
-from meshcut.runtime.input.ring import BatchReader
+from meshcut.runtime.loader.ring import BatchReader
 from meshcut.runtime.protocol.messages import WantsSetBatches
 from meshcut.runtime.worker.agent_link import AgentLink
 

@@ -19,19 +19,19 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Checkpoint, Save, SaveFailed, Schema, Shards
-from meshcut.checkpoint.failures import BadCopy, DiskFull
-from meshcut.checkpoint.replication.hand_over import copy_reserves, held_reserves
-from meshcut.checkpoint.shards import digest, replicas
-from meshcut.checkpoint.shards.confirmation import Confirmation
-from meshcut.checkpoint.shards.peers import Peers
-from meshcut.checkpoint.shards.reuse import ShardWriter
+from meshcut.commits import Checkpoint, Save, SaveFailed, Schema, Shards
+from meshcut.commits.failures import BadCopy, DiskFull
+from meshcut.commits.replication.hand_over import copy_reserves, held_reserves
+from meshcut.commits.shards import digest, replicas
+from meshcut.commits.shards.confirmation import Confirmation
+from meshcut.commits.shards.peers import Peers
+from meshcut.commits.shards.reuse import ShardWriter
 from meshcut.rpc import Secret
-from meshcut.runtime.os import processes
+from meshcut.runtime.history.timeline import Recorder
 from meshcut.runtime.os.disk_watch import WriterWatchdog
 from meshcut.runtime.protocol.messages import Saved, SaveReport
-from meshcut.runtime.telemetry.timeline import Recorder
-from meshcut.threads import in_background, start_helper
+from meshcut.system import processes
+from meshcut.system.threads import in_background, start_helper
 
 _ALIGNMENT_BYTES = 64
 _POPULATE_BYTES = 1 << 24

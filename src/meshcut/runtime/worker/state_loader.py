@@ -6,16 +6,17 @@ from functools import partial
 
 import numpy as np
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.backends.executable import SAVED_PREFIX, Leaf
 from meshcut.backends.interface import Block, Device
-from meshcut.checkpoint.disk import Disk
+from meshcut.commits.disk import Disk
 from meshcut.rpc import Secret
 from meshcut.runtime.config import Program
 from meshcut.runtime.protocol.messages import Slot
 from meshcut.runtime.worker.agent_link import AgentLink
 from meshcut.runtime.worker.slots import read_slot
 from meshcut.runtime.worker.snapshot import Snapshot
+from meshcut.weights.loading import read_block, reopen_weights
 
 
 class StateLoader:
@@ -26,9 +27,9 @@ class StateLoader:
         agent_link: AgentLink,
         device: Device,
         program: Program,
-        schema: checkpoint.Schema,
+        schema: commits.Schema,
         snapshot: Snapshot,
-        shards: checkpoint.Shards,
+        shards: commits.Shards,
         disk: Disk,
         secret: Secret,
     ) -> None:
@@ -37,13 +38,13 @@ class StateLoader:
         self._state: list[Block] = []
         """The blocks so far. In a local variable, an error's traceback could keep them into the next generation."""
 
-    def load(self, generation: int, rank: int, latest: checkpoint.Checkpoint | None) -> list[Block]:
+    def load(self, generation: int, rank: int, latest: commits.Checkpoint | None) -> list[Block]:
         """Returns the blocks of the run's latest commit, or those that the run begins with if it has none."""
         try:
             if latest:
                 self._restore(generation, rank, latest)
             elif parent := self._program.parent:
-                shards = checkpoint.storage_of(parent.run_dir).shards(self._disk)
+                shards = commits.storage_of(parent.run_dir).shards(self._disk)
                 self._adopt(generation, rank, parent.checkpoint, shards)
             else:
                 self._initialise(generation, rank)
@@ -67,11 +68,11 @@ class StateLoader:
         if self._program.weights is None:
             return
         derive = bundle.functions.get("derive")
-        with self._reading(generation), checkpoint.reopen_weights(self._program.weights, self._disk) as arrays:
+        with self._reading(generation), reopen_weights(self._program.weights, self._disk) as arrays:
 
             def read(leaf: Leaf, out: np.ndarray) -> None:
                 out.fill(0)  # This is for the padding.
-                checkpoint.read_block(arrays[leaf.name], leaf, rank, out)
+                read_block(arrays[leaf.name], leaf, rank, out)
 
             self._snapshot.forget()
             for index, (leaf, block) in enumerate(zip(bundle.state, self._snapshot.blocks, strict=True)):
@@ -84,7 +85,7 @@ class StateLoader:
         if derive:
             self._state = device.call("derive", [*self._state, device.put(key_data), *reads])
 
-    def _restore(self, generation: int, rank: int, latest: checkpoint.Checkpoint) -> None:
+    def _restore(self, generation: int, rank: int, latest: commits.Checkpoint) -> None:
         if not self._schema.by_name.keys() <= _restored_leaves(latest):
             return self._adopt(generation, rank, latest, self._shards)
         if not self._snapshot.holds_intact(rank, latest.commit.save):
@@ -92,7 +93,7 @@ class StateLoader:
                 self._snapshot.read(rank, latest, self._secret)
         self._state = [self._device.put(block) for block in self._snapshot.blocks]
 
-    def _adopt(self, generation: int, rank: int, saved: checkpoint.Checkpoint, shards: checkpoint.Shards) -> None:
+    def _adopt(self, generation: int, rank: int, saved: commits.Checkpoint, shards: commits.Shards) -> None:
         """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""
         schema, blocks = self._schema, self._snapshot.blocks
         names = _restored_leaves(saved)
@@ -102,7 +103,7 @@ class StateLoader:
             self._initialise(generation, rank)
         with self._reading(generation):
             self._snapshot.forget()
-            wanted = checkpoint.Schema.of(schema.mesh, kept.values())
+            wanted = commits.Schema.of(schema.mesh, kept.values())
             shards.restore(saved, wanted, rank, [blocks[index] for index in kept], self._secret)
         for index in kept:
             self._state[index] = None  # The old block is freed first, so that the memory bound holds.
@@ -116,6 +117,6 @@ class StateLoader:
             yield
 
 
-def _restored_leaves(saved: checkpoint.Checkpoint) -> set[str]:
+def _restored_leaves(saved: commits.Checkpoint) -> set[str]:
     """No step reads the values that a replay saves, and their shapes may have changed with the batch's."""
     return {name for name in saved.schema.by_name if not name.startswith(SAVED_PREFIX)}

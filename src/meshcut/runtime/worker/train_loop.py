@@ -16,20 +16,19 @@ import time
 from functools import partial
 from typing import Literal
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.backends.interface import Block, Device
-from meshcut.checkpoint.shards.confirmation import Confirmation
-from meshcut.checkpoint.shards.reuse import ShardWriter
+from meshcut.commits.shards.confirmation import Confirmation
+from meshcut.commits.shards.reuse import ShardWriter
 from meshcut.errors import MeshcutError, NoPort
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.input.program_file import read_program
-from meshcut.runtime.input.ring import BatchReader, BatchRing
-from meshcut.runtime.os import processes
+from meshcut.runtime.history.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
+from meshcut.runtime.loader.program_file import read_program
+from meshcut.runtime.loader.ring import BatchReader, BatchRing
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.findings import FirstNan, Inspection
 from meshcut.runtime.protocol.repeats import Run
-from meshcut.runtime.telemetry.timeline import MAX_COLLECTIVES_A_CALL, Recorder, Span
 from meshcut.runtime.worker.agent_link import AgentLink
 from meshcut.runtime.worker.device import open_device
 from meshcut.runtime.worker.nan_count import NanCounter
@@ -41,6 +40,7 @@ from meshcut.runtime.worker.set_batches import EvaluationGivenUp, SetBatches
 from meshcut.runtime.worker.slots import SlotWriter
 from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
 from meshcut.runtime.worker.state_loader import StateLoader
+from meshcut.system import processes
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
@@ -63,9 +63,9 @@ class Worker(Participant):
         self._busy_s = 0.0
         """A moving average of the time that a step takes, not counting waits for other workers."""
         self._recorder = agent_link.recorder = Recorder(program.traced_steps, agent_link.tell)
-        self._schema = schema = checkpoint.Schema.of(bundle.mesh, bundle.state)
-        storage = checkpoint.storage_of(setup.run_dir, program.etcd)
-        agent_link.disk_timer = timer = DiskTimer(checkpoint.UncachedDisk(is_read_again=not storage.is_shared))
+        self._schema = schema = commits.Schema.of(bundle.mesh, bundle.state)
+        storage = commits.storage_of(setup.run_dir, program.etcd)
+        agent_link.disk_timer = timer = DiskTimer(commits.UncachedDisk(is_read_again=not storage.is_shared))
         agent_link.saver = self._watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._shards = storage.shards(timer.disk)
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog)
@@ -111,7 +111,7 @@ class Worker(Participant):
             if turn == "save":
                 with span("snapshot", step):
                     views = map(self._device.view, self._state)
-                    save = checkpoint.Save(generation, step)
+                    save = commits.Save(generation, step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
             elif isinstance(turn, m.Confirm):
                 latest = writer.checkpoint_of(start.save_of(generation, turn.step), turn.digest, start.placement)
@@ -166,8 +166,8 @@ class Worker(Participant):
             self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
             snapshot.keep(map(self._device.view, self._state))
 
-    def _confirmation(self, generation: int, writer: ShardWriter, latest: checkpoint.Checkpoint) -> Confirmation:
-        def report_damage(save: checkpoint.Save, reason: str) -> None:
+    def _confirmation(self, generation: int, writer: ShardWriter, latest: commits.Checkpoint) -> Confirmation:
+        def report_damage(save: commits.Save, reason: str) -> None:
             if self._agent_link.lease.holds(generation):  # Otherwise the run may have gone on, and retired the commit.
                 self._agent_link.record("damaged", {"step": save.step, "reason": reason})
 
@@ -312,13 +312,13 @@ class Worker(Participant):
         self._recorder.add([call, *collectives])
         return results
 
-    def _may_be_base(self, save: checkpoint.Save) -> bool:
+    def _may_be_base(self, save: commits.Save) -> bool:
         """Waits, on the thread that saves, to hear what has become of an earlier save."""
         lease = self._agent_link.lease
         self._watchdog.wait_until(lambda: not lease.awaits_commit(save))
         return lease.may_be_base(save)
 
-    def _report_damage(self, save: checkpoint.Save, reason: str) -> None:
+    def _report_damage(self, save: commits.Save, reason: str) -> None:
         if self._shards.is_shared:  # With local disks the agent fetches the file again, or has yet to fetch it.
             self._agent_link.record("damaged", {"step": save.step, "reason": reason})
 

@@ -9,6 +9,7 @@
 Overlap holds arrays for longer, so it may add only a fraction of the memory that the program needs anyway.
 """
 
+from meshcut.hardware.target import Target
 from meshcut.spmd.idle_stages import mark_idle_loops
 from meshcut.spmd.memory import peak_bytes
 from meshcut.spmd.overlap.async_reshards import make_reshards_async, skip_barriers
@@ -19,7 +20,6 @@ from meshcut.spmd.overlap.slots import split_slots
 from meshcut.spmd.overlap.streams import start_streams_early, stream_stacks
 from meshcut.spmd.program import Body, Control, PipelinedScan, Program, ScanLoop
 from meshcut.spmd.timeline import Costs
-from meshcut.target import Target
 
 MEMORY_FRACTION = 0.2
 """The most memory that overlap may add. It is enough for the weights of a layer or two."""

@@ -8,17 +8,17 @@ import torch
 from msgspec.structs import replace
 
 from meshcut.errors import BadInput
+from meshcut.frontend.torch.exports.folder import state_dict_file
 from meshcut.frontend.torch.exports.mending import Part
 from meshcut.frontend.torch.exports.pairs import tensors_in
+from meshcut.frontend.torch.exports.preprocessing import Preprocessing
 from meshcut.frontend.torch.exports.trained import Trained
-from meshcut.frontend.torch.folder import state_dict_file
-from meshcut.frontend.torch.preprocessing import Preprocessing
-from meshcut.frontend.torch.program import Program
-from meshcut.frontend.torch.wall import Wall
-from meshcut.garbage import without_garbage_collection
+from meshcut.frontend.torch.recording.program import Program
+from meshcut.frontend.torch.recording.wall import Wall
+from meshcut.job.model_folder import ModelFolder
 from meshcut.job.saved_leaves import ORIGINS, UNPROVED
 from meshcut.job.user_code import user_code
-from meshcut.model_folder import ModelFolder
+from meshcut.system.garbage import without_garbage_collection
 
 _DOING = "finding out how the model is saved"
 _REMEDY = "So this run cannot be exported with --huggingface. Export it with --only ^params/, and load that."

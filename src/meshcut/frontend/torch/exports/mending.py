@@ -10,16 +10,16 @@ from typing import Any, NamedTuple
 import torch
 from msgspec.structs import replace
 
-from meshcut.frontend.torch import adapters
+from meshcut.frontend.torch.exports import adapters
+from meshcut.frontend.torch.exports.folder import Layout, saved_folder
 from meshcut.frontend.torch.exports.opening import Loader, load_adapted, load_model, open_draft
 from meshcut.frontend.torch.exports.operations import compare_operations
 from meshcut.frontend.torch.exports.pairs import WRAPPED, Pairing, pytorchs_wrappers, taken_off
 from meshcut.frontend.torch.exports.patches import refuse_replaced_classes, refuse_users_code
+from meshcut.frontend.torch.exports.preprocessing import Published
 from meshcut.frontend.torch.exports.proof import Rounds, compare_configs, compare_tensors, paired_tensors
 from meshcut.frontend.torch.exports.trained import Differs, Trained
-from meshcut.frontend.torch.folder import Layout, saved_folder
-from meshcut.frontend.torch.preprocessing import Published
-from meshcut.model_folder import ModelFolder
+from meshcut.job.model_folder import ModelFolder
 from meshcut.project.entering import as_data
 
 _NARROW = (torch.float16, torch.bfloat16)

@@ -15,14 +15,14 @@ from typing import Any, NamedTuple
 import jax
 import torch
 
-from meshcut.frontend.torch.adapters import adapters_of, bare_base, is_from, is_peft_model
+from meshcut.frontend.torch.exports.adapters import adapters_of, bare_base, is_from, is_peft_model
 from meshcut.frontend.torch.exports.patches import noting_users_code
+from meshcut.frontend.torch.exports.preprocessing import Published, write_files
 from meshcut.frontend.torch.exports.trained import Differs
-from meshcut.frontend.torch.loading import DescribedFile, Stored, loading_lazily
-from meshcut.frontend.torch.preprocessing import Published, write_files
-from meshcut.frontend.torch.replay import Replay
-from meshcut.frontend.torch.values import Call
-from meshcut.model_folder import ADAPTER_CONFIG, DIFFUSERS_ADAPTER, FolderArray, ModelFolder
+from meshcut.frontend.torch.symbolic.values import Call
+from meshcut.frontend.torch.tracing.loading import DescribedFile, Stored, loading_lazily
+from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.job.model_folder import ADAPTER_CONFIG, DIFFUSERS_ADAPTER, FolderArray, ModelFolder
 
 Loader = Callable[[Path], Any]
 """Opens the folder at a path."""

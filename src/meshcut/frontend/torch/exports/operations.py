@@ -15,18 +15,18 @@ import torch
 from torch.nn import Module
 
 from meshcut.frontend.sources import model_frames
-from meshcut.frontend.torch import tensors
-from meshcut.frontend.torch.adapters import is_peft_model
+from meshcut.frontend.torch.exports.adapters import is_peft_model
 from meshcut.frontend.torch.exports.pairs import Pair, Pairing, Place, own_tensors
 from meshcut.frontend.torch.exports.patches import refuse_users_code
 from meshcut.frontend.torch.exports.sameness import Sameness
 from meshcut.frontend.torch.exports.trained import Differs, Trained
-from meshcut.frontend.torch.heap import Snapshot
-from meshcut.frontend.torch.recordings import calls_behind
-from meshcut.frontend.torch.replay import Replay
-from meshcut.frontend.torch.values import Call, Value, next_serial
-from meshcut.frontend.torch.views import Geometry
-from meshcut.own_code import is_users_file
+from meshcut.frontend.torch.state.heap import Snapshot
+from meshcut.frontend.torch.symbolic import tensors
+from meshcut.frontend.torch.symbolic.recordings import calls_behind
+from meshcut.frontend.torch.symbolic.values import Call, Value, next_serial
+from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.project.own_code import is_users_file
 
 
 class _Use(NamedTuple):

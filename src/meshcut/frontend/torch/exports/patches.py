@@ -15,9 +15,9 @@ from typing import Any
 
 import torch
 
-from meshcut.frontend.torch.adapters import base_of
+from meshcut.frontend.torch.exports.adapters import base_of
 from meshcut.frontend.torch.exports.trained import Differs
-from meshcut.own_code import is_users_class, is_users_file
+from meshcut.project.own_code import is_users_class, is_users_file
 
 _LIBRARIES = ("transformers", "diffusers", "peft")
 

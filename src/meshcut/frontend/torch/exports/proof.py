@@ -10,14 +10,14 @@ import jax
 import numpy as np
 import torch
 
-from meshcut.frontend.torch import values
 from meshcut.frontend.torch.exports.opening import Opened
 from meshcut.frontend.torch.exports.pairs import Pair, Pairing, Place, own_tensors
 from meshcut.frontend.torch.exports.sameness import Elements, Sameness, is_copy
 from meshcut.frontend.torch.exports.trained import Differs, Trained
-from meshcut.frontend.torch.recordings import calls_behind, is_input
-from meshcut.frontend.torch.tensors import TracedTensor, contents_of
-from meshcut.frontend.torch.values import Call, Value
+from meshcut.frontend.torch.symbolic import values
+from meshcut.frontend.torch.symbolic.recordings import calls_behind, is_input
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of
+from meshcut.frontend.torch.symbolic.values import Call, Value
 
 _READERS_SETTINGS = {"dtype", "torch_dtype", "use_cache", "pad_token_id", "bos_token_id"}
 _READERS_SETTINGS |= {"architectures", "transformers_version"}

@@ -16,8 +16,8 @@ import jax.numpy as jnp
 import numpy as np
 from jax.extend.core import Literal
 
-from meshcut.frontend.torch.recordings import calls_behind, constant_key, is_input
-from meshcut.frontend.torch.values import Call, Routine, Value
+from meshcut.frontend.torch.symbolic.recordings import calls_behind, constant_key, is_input
+from meshcut.frontend.torch.symbolic.values import Call, Routine, Value
 
 Box = Sequence[tuple[int, int]]
 Run = tuple[int, int]

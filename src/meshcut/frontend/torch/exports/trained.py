@@ -6,9 +6,9 @@ from collections.abc import Iterable, Mapping
 import torch
 
 from meshcut.frontend.torch.exports.pairs import tensors_in
-from meshcut.frontend.torch.program import Program
-from meshcut.frontend.torch.recorded_run import RecordedRun
-from meshcut.frontend.torch.session import leaf_name
+from meshcut.frontend.torch.recording.program import Program
+from meshcut.frontend.torch.recording.recorded_run import RecordedRun
+from meshcut.frontend.torch.tracing.session import leaf_name
 
 
 class Differs(Exception):

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshcut.backends.gates import Gate, Timetable, Trip
-from meshcut.own_code import installed_path
+from meshcut.project.own_code import installed_path
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.sharding import Mesh
 

@@ -4,10 +4,10 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 from meshcut.errors import BadInput
+from meshcut.runtime.history.events import Observer
 from meshcut.runtime.launch.inspecting.scratch import Subject
 from meshcut.runtime.launch.request import Origin
 from meshcut.runtime.protocol.findings import Inspection
-from meshcut.runtime.telemetry.events import Observer
 
 if TYPE_CHECKING:
     from meshcut.compiler import Compiled

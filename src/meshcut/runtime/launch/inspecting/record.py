@@ -3,10 +3,10 @@
 from collections.abc import Iterable
 from typing import Any
 
-from meshcut.checkpoint import Commit, Reader
-from meshcut.checkpoint.formats.selection import Selection
+from meshcut.commits import Commit, Reader
 from meshcut.errors import BadInput
-from meshcut.runtime.telemetry.events import Event
+from meshcut.runtime.history.events import Event
+from meshcut.weights.selection import Selection
 
 OTHER_PLAN_TOLERANCE = 0.05
 """By how much of its largest value in the run a metric may differ under another plan, which rounds differently."""

@@ -9,18 +9,18 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from meshcut import checkpoint
+from meshcut import commits
 from meshcut.backends.registry import numerics_differences
 from meshcut.errors import BadInput
+from meshcut.runtime.history.events import Event, Observer
+from meshcut.runtime.history.location import read_events
 from meshcut.runtime.launch.inspecting.record import Record, differing_leaves
 from meshcut.runtime.launch.inspecting.scratch import CheckFailed, ScratchRun, Subject, first
 from meshcut.runtime.launch.inspecting.search import NeedsRoom, Search
 from meshcut.runtime.launch.request import Origin
 from meshcut.runtime.protocol.findings import FirstNan
-from meshcut.runtime.telemetry.events import Event, Observer
-from meshcut.runtime.telemetry.history import read_events
-from meshcut.storage import locate
-from meshcut.units import describe_bytes
+from meshcut.storage.kinds import locate
+from meshcut.support.units import describe_bytes
 
 if TYPE_CHECKING:
     from meshcut.runtime.launch.inspecting.diagnosis import Diagnosis
@@ -221,7 +221,7 @@ class Replay:
         if digest and recorded and digest != recorded and not self._is_replanned:
             where = "That commit is no longer kept, so its leaves cannot be compared."
             with contextlib.suppress(BadInput):
-                with self._subject.reading(step) as theirs, checkpoint.read_saved(scratch.run_dir) as ours:
+                with self._subject.reading(step) as theirs, commits.read_saved(scratch.run_dir) as ours:
                     leaves = differing_leaves(theirs, ours)
                 more = f" and {len(leaves) - LEAVES_LISTED} more" * (len(leaves) > LEAVES_LISTED)
                 where = "These leaves differ: " + ", ".join(f'"{leaf}"' for leaf in leaves[:LEAVES_LISTED]) + f"{more}."
@@ -258,7 +258,7 @@ def _failed_check(events: list[Event], start: int) -> ReplayResult:
     return ReplayResult(False, start, failed["step"], message, None, (), None, *figures)
 
 
-def _first_state(run: checkpoint.Run) -> object:
+def _first_state(run: commits.Run) -> object:
     return run.seed, run.invocation.weights and run.invocation.weights.arrays
 
 

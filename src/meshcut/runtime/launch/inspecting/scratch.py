@@ -9,15 +9,15 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from meshcut import checkpoint, rpc
+from meshcut import commits, rpc
 from meshcut.backends.registry import numerics_differences
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.runtime.history.events import Event, Observer
 from meshcut.runtime.launch.request import Cluster, Origin, Training
 from meshcut.runtime.launch.result import TrainResult
 from meshcut.runtime.launch.train import Stopped, train
 from meshcut.runtime.protocol.policy import Policy
-from meshcut.runtime.telemetry.events import Event, Observer
-from meshcut.storage import locate
+from meshcut.storage.kinds import locate
 
 NEVER = 1 << 62
 """A commit interval with which only the last step is saved."""
@@ -44,27 +44,27 @@ class Subject:
     """Fields of `Training` that replace the run's."""
 
     @cached_property
-    def log(self) -> checkpoint.CommitLog:
+    def log(self) -> commits.CommitLog:
         """The commit log of the run, which is known to have a record of it."""
         assert self.run_dir
-        if (log := checkpoint.open_log(locate(self.run_dir), skip_damaged=True)).run is None:
+        if (log := commits.open_log(locate(self.run_dir), skip_damaged=True)).run is None:
             raise BadInput(f"There is no run in {self.run_dir}. Name the --run-dir of `meshcut train`.")
         return log
 
-    def run_of(self, step: int) -> checkpoint.Run:
+    def run_of(self, step: int) -> commits.Run:
         """Returns the run's settings, mesh and plan as they were at a step. Those of step 0 are the first step's."""
         return self.log.runs_between(max(step, 1) - 1, max(step, 1))[0]
 
-    def cap_bytes(self, run: checkpoint.Run) -> int | None:
+    def cap_bytes(self, run: commits.Run) -> int | None:
         """The memory cap: the one that was chosen, or else the run's."""
         cap_bytes: int | None = self.choices.get("compiler_options", {}).get("memory", run.invocation.cap_bytes)
         return cap_bytes
 
-    def reading(self, step: int | None) -> contextlib.AbstractContextManager[checkpoint.Reader]:
+    def reading(self, step: int | None) -> contextlib.AbstractContextManager[commits.Reader]:
         """Opens one of the run's commits, by default the latest."""
         assert self.run_dir
         secret = rpc.Secret.read(self.cluster.secret_file) if self.cluster.secret_file else None
-        return checkpoint.read_saved(locate(self.run_dir), step, secret=secret)
+        return commits.read_saved(locate(self.run_dir), step, secret=secret)
 
     @contextlib.contextmanager
     def holding(self, step: int | None) -> Iterator[Origin]:
@@ -73,7 +73,7 @@ class Subject:
             self.log.refresh()  # The commit may be newer than this command.
             yield Origin(str(self.run_dir), reader.commit.step, is_fork=False, held=reader.checkpoint)
 
-    def as_it_ran(self, run: checkpoint.Run, origin: Origin | None) -> dict[str, Any]:
+    def as_it_ran(self, run: commits.Run, origin: Origin | None) -> dict[str, Any]:
         """Returns the fields of a `Training` that repeats the run from a commit, or else from its first state."""
         policy, weights = Policy.of(run), run.invocation.weights
         changes = {"program", "data", "mesh", "engine", *["numerics"] * bool(numerics_differences(run.numerics))}
@@ -129,7 +129,7 @@ class Subject:
                 "For other machines to join, give --scratch-dir: a new directory or URL that they all can reach. "
                 "Their agents take it as their --run-dir."
             )
-        if self.scratch_dir and checkpoint.open_log(locate(self.scratch_dir)).run:
+        if self.scratch_dir and commits.open_log(locate(self.scratch_dir)).run:
             raise BadInput(f"--scratch-dir {self.scratch_dir} holds a run already. Name a new directory.")
 
 

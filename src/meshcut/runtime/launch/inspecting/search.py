@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from meshcut.errors import DoesNotFit
 from meshcut.runtime.protocol.findings import FirstNan, Inspection
-from meshcut.units import describe_bytes
+from meshcut.support.units import describe_bytes
 
 if TYPE_CHECKING:
     from meshcut.compiler import Compiled

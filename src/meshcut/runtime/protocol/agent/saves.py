@@ -5,7 +5,7 @@ Saves wait for healing, because after each commit another disk may be lost, and 
 
 import msgspec
 
-from meshcut.checkpoint import Save
+from meshcut.commits import Save
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.progress import MachineProgress

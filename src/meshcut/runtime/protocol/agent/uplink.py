@@ -2,7 +2,7 @@
 
 import msgspec
 
-from meshcut.checkpoint import Retained
+from meshcut.commits import Retained
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent import reports

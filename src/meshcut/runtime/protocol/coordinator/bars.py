@@ -5,7 +5,7 @@ A bar is in the commit log, so it binds later leaders and later commands. No com
 
 from collections.abc import Iterable
 
-from meshcut.checkpoint.records import Bar
+from meshcut.commits.records import Bar
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue

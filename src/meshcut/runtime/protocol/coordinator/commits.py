@@ -7,10 +7,10 @@ With local disks, whoever sees a commit reported may count on all its copies. A 
 generation ended, so a commit from an earlier generation is reported only once the machines have healed.
 """
 
-from meshcut.checkpoint import Save
-from meshcut.checkpoint.log.retention import least_room
-from meshcut.checkpoint.records import bases_of
-from meshcut.checkpoint.shards import digest
+from meshcut.commits import Save
+from meshcut.commits.log.retention import least_room
+from meshcut.commits.records import bases_of
+from meshcut.commits.shards import digest
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.batch_hashes import BatchHistory

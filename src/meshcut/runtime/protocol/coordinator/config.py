@@ -2,8 +2,8 @@
 
 import msgspec
 
-from meshcut.checkpoint import Commit, Save
-from meshcut.checkpoint.records import Bar
+from meshcut.commits import Commit, Save
+from meshcut.commits.records import Bar
 from meshcut.data.cursor import Cursors
 from meshcut.runtime.protocol.audit import AuditRequest
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing

@@ -2,7 +2,7 @@
 
 A commit is seen whole as it is written. But its files may be lost while the workers wait, and no step can be committed
 twice. So whoever comes later casts doubt on it. Each worker then checks its files, and writes a reserve in place of one
-that is lost (see checkpoint/shards/confirmation.py). That takes no step and no batch.
+that is lost (see commits/shards/confirmation.py). That takes no step and no batch.
 """
 
 from meshcut.runtime.protocol.coordinator.pacing import MAX_TRIES_OF_A_SAVE, RETRY_SAVE_AFTER_S, StepWindow

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Machine, Placement
+from meshcut.commits import Machine, Placement
 from meshcut.runtime.protocol.coordinator.domains import choose_partners
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Member, Membership

@@ -15,9 +15,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from meshcut.checkpoint import Machine, Placement
-from meshcut.checkpoint.replication.sites import DIRECTORY_ID_FILE, ON_DRIVE
-from meshcut.storage import HOW_TO_REHEARSE
+from meshcut.commits import Machine, Placement
+from meshcut.commits.replication.sites import DIRECTORY_ID_FILE, ON_DRIVE
+from meshcut.storage.kinds import HOW_TO_REHEARSE
 
 MOST_NAMED = 4
 

@@ -4,7 +4,7 @@ from collections.abc import Generator, Iterator
 
 import msgspec
 
-from meshcut.checkpoint import Machine, Placement
+from meshcut.commits import Machine, Placement
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.decisions import Assign, Decision, End, Place, Reassign, ReviewAgain
 from meshcut.runtime.protocol.coordinator.domains import choose_partners

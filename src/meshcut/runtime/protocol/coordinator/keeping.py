@@ -1,6 +1,6 @@
 """The leader's side of slots (see messages/slots.py): which step is kept, and whether a generation begins from it."""
 
-from meshcut.checkpoint import Save
+from meshcut.commits import Save
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.leadership import Leadership

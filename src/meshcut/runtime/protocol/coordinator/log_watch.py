@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from meshcut.checkpoint import LogExtent
+from meshcut.commits import LogExtent
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.decisions import Decision, End, StepDown
 from meshcut.runtime.protocol.coordinator.election import LOG_HEARTBEAT_S

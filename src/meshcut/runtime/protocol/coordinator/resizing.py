@@ -15,8 +15,8 @@ that decides between them: while it could have such a rival, a leader keeps writ
 lead only once the log has stood still. A leader on the smaller side first gives the larger a while to claim it.
 """
 
-from meshcut.checkpoint import Placement
-from meshcut.checkpoint.course import Course, Resize
+from meshcut.commits import Placement
+from meshcut.commits.course import Course, Resize
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.membership import RECENT_S, Member, Membership

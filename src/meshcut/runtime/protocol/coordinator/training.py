@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 import msgspec
 
-from meshcut.checkpoint import Checkpoint, Placement
-from meshcut.checkpoint.shards import replicas
+from meshcut.commits import Checkpoint, Placement
+from meshcut.commits.shards import replicas
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.bad_steps import BadStep, Doubts, explain_failed_check

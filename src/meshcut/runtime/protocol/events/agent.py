@@ -2,7 +2,7 @@
 
 import enum
 
-from meshcut.checkpoint import Checkpoint, Placement, Retained, Save
+from meshcut.commits import Checkpoint, Placement, Retained, Save
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.events.common import Effect, Event
 from meshcut.runtime.protocol.messages import (

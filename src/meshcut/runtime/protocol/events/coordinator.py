@@ -2,9 +2,9 @@
 
 import msgspec
 
-from meshcut.checkpoint import Checkpoint, Commit, LogExtent, Nan, Placement, Retained, Save
-from meshcut.checkpoint.course import Course, Resize
-from meshcut.checkpoint.records import Audit, Bar, NanCounts
+from meshcut.commits import Checkpoint, Commit, LogExtent, Nan, Placement, Retained, Save
+from meshcut.commits.course import Course, Resize
+from meshcut.commits.records import Audit, Bar, NanCounts
 from meshcut.job.hashes import DataRecord
 from meshcut.runtime.protocol.audit import AuditRequest, AuditTask
 from meshcut.runtime.protocol.events.common import Effect, Event

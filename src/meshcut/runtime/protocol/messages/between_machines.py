@@ -4,8 +4,8 @@ from typing import Literal
 
 import msgspec
 
-from meshcut.checkpoint import LogExtent, Placement, Retained, Save
-from meshcut.checkpoint.records import Bar
+from meshcut.commits import LogExtent, Placement, Retained, Save
+from meshcut.commits.records import Bar
 from meshcut.job.hashes import DataRecord
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.batch_hashes import BatchHashes

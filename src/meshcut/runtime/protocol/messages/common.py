@@ -2,11 +2,11 @@
 
 import msgspec
 
-from meshcut.checkpoint import Checkpoint, Identity, Placement, Save
-from meshcut.checkpoint.log.retention import least_room
-from meshcut.checkpoint.records import Reused
-from meshcut.checkpoint.shards import digest
-from meshcut.checkpoint.shards.replicas import ReplicaHashes
+from meshcut.commits import Checkpoint, Identity, Placement, Save
+from meshcut.commits.log.retention import least_room
+from meshcut.commits.records import Reused
+from meshcut.commits.shards import digest
+from meshcut.commits.shards.replicas import ReplicaHashes
 from meshcut.data.cursor import Cursor
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.metrics import ArrayMetric, Metrics

@@ -23,8 +23,8 @@ coordinator/keeping.py has the leader's side, agent/slots.py the agent's, and wo
 
 import msgspec
 
-from meshcut.checkpoint import Save
-from meshcut.checkpoint.records import NanCounts
+from meshcut.commits import Save
+from meshcut.commits.records import NanCounts
 from meshcut.job.hashes import DataRecord
 
 

@@ -1,6 +1,6 @@
 """The messages between an agent and its children, the workers and the batch loader. They arrive in order."""
 
-from meshcut.checkpoint import Save
+from meshcut.commits import Save
 from meshcut.data.cursor import Cursor
 from meshcut.job.hashes import Totals
 from meshcut.rpc.links import Traffic

@@ -1,0 +1,34 @@
+"""What follows from the state of the log alone. Everything here is a pure function of a `Head`."""
+
+from msgspec.structs import replace
+
+from meshcut.commits.log.entries import Head
+from meshcut.commits.log.retention import MAX_BASES
+from meshcut.commits.records import Retained, Save
+
+
+def retained(head: Head) -> Retained:
+    """Returns the summary that tells which saves are garbage."""
+    return Retained(
+        head.generation if head.skipped_at is None else 0,  # Any later save may have been committed.
+        head.oldest,
+        head.latest,
+        protected=(*(save for _, save in set_aside(head)), *head.bases, *head.milestone_bases),
+        milestones=head.milestones,
+        new_base=head.latest if len(head.latest_bases) < MAX_BASES else None,
+        latest_bases=head.latest_bases,
+    )
+
+
+def set_aside(head: Head) -> list[tuple[int, Save]]:
+    """Returns the entry and the save of each commit that is kept however old it is, oldest first."""
+    return sorted({*head.protected, *head.older, *(head.audit.held if head.audit else ())})
+
+
+def after_rollback(head: Head) -> Head:
+    """Returns the head with its proposed rollback done, or as it is if it has none."""
+    if head.proposed is None:
+        return head
+    return replace(
+        head.proposed, generation=head.generation, leader=head.leader, placement_at=head.placement_at, bars=head.bars
+    )

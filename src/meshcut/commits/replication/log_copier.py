@@ -1,0 +1,190 @@
+"""The leader's part in keeping a copy of the commit log on every machine that holds shards (see log/local_copy.py).
+
+A commit is confirmed once its entry is synced in as many failure domains as its shards. The other machines get it a
+moment later, and other entries hold nothing up. A machine that is new, or whose disk is old, first catches up.
+"""
+
+import asyncio
+import contextlib
+import zlib
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+from meshcut import rpc
+from meshcut.commits.failures import BadCopy, Damaged, Fenced, LogUnavailable
+from meshcut.commits.log.local_copy import KeepLog, LogShown
+from meshcut.commits.records import LogExtent, Machine, Placement
+from meshcut.commits.replication.recount import CHECK_WANTED_EVERY_S, Shortfall
+from meshcut.commits.shards.peers import SILENCE_S, Reply, expect
+from meshcut.commits.storages.interface import CopiedLog
+
+SLOWEST_BYTES_PER_S = 100_000
+"""A long message gets the time that it would take at this rate, besides the usual silence."""
+CATCHING_UP_AT_ONCE = 8
+
+
+@dataclass
+class _Link:
+    """What the leader knows of one machine's copy."""
+
+    machine: Machine
+    shown: LogShown | None = None
+    """Its last answer, or None until it has verified its copy under the present placement."""
+    length: int = 0
+    """How much of the log it has confirmed."""
+    problem: str = ""
+    channel: rpc.Channel | None = None
+    task: asyncio.Task[None] | None = None
+
+    @property
+    def is_busy(self) -> bool:
+        return self.task is not None and not self.task.done()
+
+    def hang_up(self) -> None:
+        if self.channel:
+            self.channel.close()
+        self.channel = None
+
+
+class LogCopier:
+    """Sends the log's entries to the machines of the latest placement. It belongs to one event loop."""
+
+    def __init__(self, log: CopiedLog, run: str, secret: rpc.Secret) -> None:
+        self.confirmed = 0
+        """The greatest `LogExtent.committed` that has had all its copies."""
+        self._log, self._run, self._secret = log, run, secret
+        self._placement = Placement(())
+        self._links: dict[tuple[str, rpc.Address], _Link] = {}
+        self._extent = LogExtent()
+        self._recent: Mapping[int, bytes] = {}
+        self._parts: dict[tuple[int, int], asyncio.Future[dict[int, bytes]]] = {}
+        self._files: dict[str, bytes] | None = None
+        self._checksums: dict[str, int] = {}
+        self._reading_files = asyncio.Lock()
+        self._catching_up = asyncio.Semaphore(CATCHING_UP_AT_ONCE)
+        self._news = asyncio.Event()
+
+    def place(self, placement: Placement) -> None:
+        """Takes the machines that keep copies from now on. Each verifies what it has."""
+        self._placement, earlier = placement, self._links
+        machines = {(one.name, one.address): one for one in (*placement.heirs, *placement.machines)}
+        self._links = {key: _Link(machine) for key, machine in machines.items()}
+        for key, link in earlier.items():
+            if link.is_busy and link.task:
+                link.task.cancel()
+            elif key in self._links:
+                self._links[key].channel = link.channel
+            else:
+                link.hang_up()
+
+    def offer(self, extent: LogExtent, recent: Mapping[int, bytes]) -> None:
+        """Starts sending the log as far as it has come. `recent` spares reading its last entries back from etcd."""
+        if extent != self._extent:
+            self._extent, self._recent, self._parts = extent, recent, {}
+        for link in self._links.values():
+            if link.length < extent.length and not link.is_busy:
+                link.task = asyncio.create_task(self._update(link))
+
+    async def confirm(self, is_wanted: Callable[[], bool] = lambda: True) -> Shortfall | None:
+        """Returns None as soon as the latest commit's entry has all its copies, or else which machine lacks it."""
+        committed, working = self._extent.committed, [link for link in self._links.values() if link.machine.ranks]
+
+        def domains() -> set[str]:
+            return {link.machine.domain for link in working if link.length >= committed} - {""}
+
+        def lacking() -> list[_Link]:
+            covered = domains()
+            is_enough = len(covered) >= self._placement.copies
+            return [] if is_enough else [link for link in working if link.machine.domain not in {"", *covered}]
+
+        await self._wait(lambda: is_wanted() and any(link.is_busy for link in lacking()), SILENCE_S)
+        if not (links := lacking()):
+            self.confirmed = max(self.confirmed, committed)
+            return None
+        machine, why = links[0].machine, links[0].problem or "is not up to date yet"
+        return Shortfall(min(machine.ranks), f"the copy of the commit log on {machine.name} {why}", False)
+
+    async def settle(self, patience_s: float = SILENCE_S) -> None:
+        """Waits until every machine has the whole log, or has failed to take it."""
+        await self._wait(lambda: any(link.is_busy for link in self._links.values()), patience_s)
+
+    async def _wait(self, is_pending: Callable[[], bool], patience_s: float) -> None:
+        deadline = asyncio.get_running_loop().time() + patience_s
+        while is_pending() and asyncio.get_running_loop().time() < deadline:
+            self._news.clear()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._news.wait(), CHECK_WANTED_EVERY_S)
+
+    async def _update(self, link: _Link) -> None:
+        """Brings one copy up to date, or gives up until the log next grows."""
+        try:
+            link.problem = ""
+            while link.length < self._extent.length or await self._send_files(link):
+                await self._send_entries(link)
+                self._news.set()
+        except BadCopy as fault:
+            link.problem = str(fault)
+        except (rpc.ChannelClosed, TimeoutError) as error:
+            link.problem = f"gives no answer ({str(error) or 'timed out'})"
+        except (LogUnavailable, Damaged, Fenced) as error:
+            link.problem = f"cannot catch up: {error}"
+        finally:
+            self._news.set()
+
+    async def _send_entries(self, link: _Link) -> None:
+        extent, known = self._extent, link.shown
+        after = min(known.length, extent.length) if known else extent.length
+        wanted = range(max(after - 1, 0), extent.length)
+        async with contextlib.AsyncExitStack() as turn:
+            if all(index in self._recent for index in wanted):
+                entries = {index: self._recent[index] for index in wanted}
+            else:
+                await turn.enter_async_context(self._catching_up)
+                entries = await self._part(wanted.start, wanted.stop)
+            request = KeepLog(self._run, link.machine.name, extent, after, entries, verifies=known is None)
+            link.shown = await self._ask(link, request)
+        link.length = min(link.shown.length, extent.length)
+        if link.length == after < extent.length:
+            raise BadCopy(f"cannot catch up, since etcd lacks entry {extent.length - 1}")
+
+    async def _send_files(self, link: _Link) -> bool:
+        """Sends the files that the copy lacks, and returns whether the log has grown meanwhile."""
+        async with self._reading_files:
+            if self._files is None:
+                self._files = await asyncio.to_thread(self._log.files_to_copy, self._run)
+                self._checksums = {name: zlib.crc32(data) for name, data in self._files.items()}
+        held = link.shown.files if link.shown else {}
+        if files := {name: data for name, data in self._files.items() if held.get(name) != self._checksums[name]}:
+            async with self._catching_up:
+                request = KeepLog(self._run, link.machine.name, self._extent, link.length, {}, files)
+                link.shown = await self._ask(link, request)
+        return link.length < self._extent.length
+
+    async def _part(self, start: int, stop: int) -> dict[int, bytes]:
+        """Reads entries from etcd, once for all the machines that need them now."""
+        if (start, stop) not in self._parts:
+            self._parts[start, stop] = asyncio.ensure_future(asyncio.to_thread(self._log.read_entries, start, stop))
+            if len(self._parts) > CATCHING_UP_AT_ONCE:
+                del self._parts[next(iter(self._parts))]
+        try:
+            return await asyncio.shield(self._parts[start, stop])
+        except LogUnavailable:
+            self._parts.pop((start, stop), None)
+            raise
+
+    async def _ask(self, link: _Link, request: KeepLog) -> LogShown:
+        if link.channel:
+            with contextlib.suppress(rpc.ChannelClosed):  # Its agent may have restarted since the last entry.
+                return await self._exchange(link, link.channel, request)
+        link.channel = await rpc.connect(link.machine.address, self._secret, Reply, SILENCE_S)
+        return await self._exchange(link, link.channel, request)
+
+    async def _exchange(self, link: _Link, channel: rpc.Channel, request: KeepLog) -> LogShown:
+        size = sum(map(len, (*request.entries.values(), *request.files.values())))
+        with contextlib.ExitStack() as unless_answered:
+            unless_answered.callback(link.hang_up)  # A late answer must not be taken for the next one.
+            channel.send(request)
+            async with asyncio.timeout(SILENCE_S + size / SLOWEST_BYTES_PER_S):
+                shown: LogShown = expect(await channel.receive(), LogShown)
+            unless_answered.pop_all()
+        return shown

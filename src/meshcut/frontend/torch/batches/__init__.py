@@ -1,0 +1,1 @@
+"""Makes a PyTorch job's batches, and carries them to its step."""

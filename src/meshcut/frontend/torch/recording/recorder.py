@@ -1,0 +1,546 @@
+"""Records `make`, steps, evaluations and called functions, each as a graph over placeholders.
+
+The state is whatever a snapshot (heap.py) finds: every traced tensor, wherever Python keeps it, and every number that a
+step changes. A tensor that is a constant is left out, so that Python may still branch on it. Which numbers and
+constants change shows only in the second step, and the recording then starts again with those in the state.
+"""
+
+import contextlib
+import re
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cache, partial, reduce
+from numbers import Integral, Real
+from types import FunctionType
+from typing import Any
+from unittest import mock
+
+import jax
+import numpy as np
+import torch
+
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.batches.batch_layout import BatchLayout
+from meshcut.frontend.torch.batches.delivery import Batches, assemble, dtype_in_step, leaves_of, with_gradient_of
+from meshcut.frontend.torch.recording.branches import GUARD, Counters, Guard
+from meshcut.frontend.torch.recording.first_step import Merge
+from meshcut.frontend.torch.recording.recorded import Footprint, Inputs, Moment, Recorded
+from meshcut.frontend.torch.recording.schedule import Schedule, apply_settings, settings_of
+from meshcut.frontend.torch.state import changes
+from meshcut.frontend.torch.state.callbacks import noticing_callbacks
+from meshcut.frontend.torch.state.heap import Change, Place, Snapshot
+from meshcut.frontend.torch.state.overlay import Overlay, TensorStates, wired
+from meshcut.frontend.torch.state.scalars import PythonMath, Setting, as_number
+from meshcut.frontend.torch.state.shared_memory import has_bytes, local_variables
+from meshcut.frontend.torch.symbolic import identity, refusals, tensors, values
+from meshcut.frontend.torch.symbolic.dtypes import to_numpy, to_torch
+from meshcut.frontend.torch.symbolic.numbers import Number
+from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor
+from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
+from meshcut.frontend.torch.symbolic.values import Call, Routine, Value
+from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.frontend.torch.tracing.adoption import adopt
+from meshcut.frontend.torch.tracing.loading import loading_lazily
+from meshcut.frontend.torch.tracing.loss_scaling import Scaling
+from meshcut.frontend.torch.tracing.memo import Memo
+from meshcut.frontend.torch.tracing.prints import recording_prints
+from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.frontend.torch.tracing.seal import Seal
+from meshcut.frontend.torch.tracing.session import Code, Session, changes_between, leaf_name, storage_id
+from meshcut.project.own_code import is_users_file
+
+_MOST_RENAMINGS = 4
+"""A counter whose path is another after each `make` would have the recording start again for ever."""
+SCHEDULED = "_schedule/"
+"""The prefix of the batch's leaves that hold the schedule's values."""
+
+
+@dataclass
+class Changing:
+    """What earlier recordings have seen a later step change, and so must be in the state."""
+
+    numbers: dict[str, tuple[Place, type]] = field(default_factory=dict)
+    tensors: set[str] = field(default_factory=set)
+    lost: set[int] = field(default_factory=set)
+    """How many of the numbers each recording could not find again."""
+    real: set[str] = field(default_factory=set)
+    """The paths of the tensors from outside `make` that a step writes to."""
+    apart: set[str] = field(default_factory=set)
+    """The paths of the tensors that share memory with another after the first step, but not after the second."""
+    is_state_read: bool = False
+    """Whether a step could tell an optimizer that has no state from one with zeros."""
+
+    def add_numbers(self, found: Iterable[Change]) -> bool:
+        """Adds the numbers among some changes, and tells whether any is new."""
+        count = len(self.numbers)
+        self.numbers |= {each.after.path: (each.after, _kind(each)) for each in found if _is_numeric(each)}
+        return len(self.numbers) > count
+
+
+class Recorder:
+    """Runs the user's functions on traced tensors, in the order of a run. It must be used inside its `replay`."""
+
+    def __init__(self, code: Code, replay: Replay, changing: Changing) -> None:
+        self._replay, self._changing, self._numbering = replay, changing, Numbering()
+        self.inputs, self._layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay)
+        assert replay.key
+        self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
+        with loading_lazily(replay, code.namespaces) as self.stored:
+            self.session = Session(code)
+        self.adopted = adopt(self.session, changing.real, replay.memory)
+        """The real tensors that the state begins as copies of, by their paths."""
+        self._prepare_optimizers()
+        self.schedule = self._start_schedule()
+        self.before_callbacks: list[Snapshot] = []
+        """For each of the session's callbacks, what it reached before it first ran."""
+        self.noted: list[Place] = []
+        """The variables in which an evaluation would leave one of its results."""
+        self.varying: list[Place] = []
+        """The flags and texts that depend on whether a step was skipped."""
+        self._constants: dict[str, Value] = {}
+        self._slots: dict[str, torch.Tensor] = {}
+        self._fixed: dict[str, torch.Tensor] = {}
+        self._counters, self._guards, self._has_zeroed = Counters(), list[Guard](), False
+
+    def begin(self) -> None:
+        """Takes things as they are now for the start of the run."""
+        self._snapshot = self.session.snapshot()
+        self.made = self._latest = Recorded(self._read_state())
+        self._replay.foresee = self._foresee
+        self.always_kept = {name for name, each in self._slots.items() if isinstance(each, torch.nn.Parameter)}
+
+    def needs_adoption(self, start: Moment) -> bool:
+        """Notes the real tensors that a step was refused for writing to, and tells whether any is new."""
+        with private.without_function_modes():
+            written = set(map(storage_id, self._replay.memory.real_writes))
+            real = {path: x for path, x in start.snapshot.tensors.items() if has_bytes(x) and not x.requires_grad}
+            new = {path for path, tensor in real.items() if storage_id(tensor) in written} - self._changing.real
+        self._changing.real |= new
+        return bool(new)
+
+    def _start_schedule(self) -> Schedule | None:
+        if not self.session.code.schedule:
+            return None
+        if not self.session.optimizers:
+            raise BadInput("A schedule needs make() to return an optimizer, or several in a tuple or a dict.")
+        settings = settings_of(self.session.optimizer).items()
+        apply_settings(self.session.optimizer, {name: x.item() for name, x in settings if isinstance(x, torch.Tensor)})
+        with private.without_modes(), private.without_function_modes():
+            return Schedule(self.session.code.schedule, self.session.optimizer)
+
+    def _prepare_optimizers(self) -> None:
+        """Chooses the plain one among the implementations of each optimizer. The compiler does the fusing."""
+        for optimizer in self.session.optimizers:
+            for group in optimizer.param_groups:
+                group.update({name: False for name in ("foreach", "capturable") if name in group})
+                if isinstance(optimizer, torch.optim.RAdam | torch.optim.ASGD):
+                    group["capturable"] = True  # Otherwise Python branches on the number of the step.
+
+    def _read_state(self) -> dict[str, Value]:
+        """Finds the tensors of the latest snapshot that belong in the state, and returns their values."""
+        found = {leaf_name(path): x for path, x in self._snapshot.tensors.items() if isinstance(x, TracedTensor)}
+        for path, place in self._snapshot.numbers.items():
+            place.put(Number(place.was.tensor))  # Two places may hold one number now, and differ later.
+            found[leaf_name(path)] = place.get().tensor
+        found = dict(sorted(found.items(), key=lambda item: not item[0].startswith(("params/", "buffers/"))))
+        saved = set(map(id, self.session.model.state_dict(keep_vars=True).values()))
+        state, filled, wanted = {}, set(), set()
+        for name, tensor in found.items():
+            is_own = id(tensor) in saved or isinstance(tensor, torch.nn.Parameter)
+            if is_own or storage_id(tensor) not in filled:  # Otherwise it is a view of another leaf.
+                state[name] = self._replay.value(tensor)
+                if Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
+                    filled.add(storage_id(tensor))
+                may_change = is_own or name.startswith("optimizer/") or name in self._changing.tensors
+                if may_change or not state[name].is_known or not self._numbering.is_constant(state[name]):
+                    wanted.add(storage_id(tensor))
+        self._slots = {name: found[name] for name in state if storage_id(found[name]) in wanted}
+        self._constants = {name: value for name, value in state.items() if name not in self._slots}
+        self._fixed = {name: found[name] for name in self._constants}
+        return {name: state[name] for name in self._slots}
+
+    def _by_placeholder(self, state: Mapping[str, Value]) -> dict[Call, Value]:
+        return {self.inputs["state", name, value.shape, value.dtype].call: value for name, value in state.items()}
+
+    def _foresee(self, tensor: torch.Tensor) -> Any:
+        """Returns a scalar's value if counters decide it, and has the step make sure of it."""
+        if (array := self._counters.foresee(self._replay.value(tensor))) is None:
+            return None
+        holds = self._replay.value((tensor.detach() == array.item()).reshape(()))
+        self._guards.append(Guard(holds, self._replay.origin.traceback))
+        return array.item()
+
+    def _bind_state(self) -> None:
+        """Where leaves share a storage, the parameters are written last, so that loaded ones keep their values."""
+        with private.without_function_modes():
+            for tensor in self._slots.values():
+                tensors.attach(tensor, None)
+            for name, tensor in reversed(self._slots.items()):
+                self._replay.bind(tensor, self.inputs["state", name, tuple(tensor.shape), to_numpy(tensor.dtype)])
+
+    def _input(self, name: str, shape: Any, dtype: torch.dtype) -> torch.Tensor:
+        value = self.inputs["batch", name, tuple(shape), to_numpy(dtype)]
+        return self._replay.bind(tensors.empty(Geometry.contiguous(shape, dtype)), value)
+
+    def _begin(self, batches: Batches, given: Any) -> Any:
+        """Starts a recording from the state's placeholders, and returns the `given` batch as `deliver` would."""
+
+        def convert(name: str, _: Any) -> Any:
+            leaf = batches.arrays[name]
+            tensor = self._input(name, np.shape(leaf) if np.isscalar(leaf) else leaf.shape, dtype_in_step(leaf))
+            return Number(tensor) if type(leaf) in (bool, int, float) else with_gradient_of(leaf, tensor)
+
+        self._replay.begin_step(self._key.call.arrays[0], values.next_serial() + 1)
+        self._replay.key, self._start, self._guards = self._key, values.next_serial(), []
+        self._bind_state()
+        self._counters.begin_step(self._by_placeholder(self._latest.state))
+        batch = assemble(given, convert)
+        if batches not in self._layouts:
+            leaves = {
+                x.call: key[1] for key, x in self.inputs.items() if key[0] == "batch" and key[1] in batches.arrays
+            }
+            self._layouts[batches] = BatchLayout(batches, leaves)
+        self._replay.layout = self._layouts[batches]
+        return batch
+
+    @contextlib.contextmanager
+    def _scheduled(self) -> Iterator[None]:
+        """Gives the optimizer placeholders for the settings that follow the schedule."""
+        if not self.schedule:
+            yield
+            return
+        optimizer, first, numbers = self.session.optimizer, self.schedule.first, dict[str, Number]()
+        for name in self.schedule.varying:
+            tensor, *rest = (self._input(SCHEDULED + leaf, (), torch.float32) for leaf in self.schedule.leaves(name))
+            if rest:
+                tensor = sum((each.double() for each in rest), tensor.double()).to(self.schedule.exact[name])
+            on_test = partial(self.schedule.tested.add, name)
+            numbers[name] = Number(tensor) if name.endswith("/lr") else Setting(tensor, first[name], on_test)
+        apply_settings(optimizer, numbers)
+        try:
+            yield
+            changed = [name for name, now in settings_of(optimizer).items() if numbers.get(name, now) is not now]
+        finally:
+            apply_settings(optimizer, {name: first[name] for name in numbers})
+        if changed:
+            reason = f'The step changes the optimizer\'s "{changed[0]}", and so does the schedule.'
+            raise BadInput("\n".join([reason, *changes.definition_of(self.session.code.step), "Choose one."]))
+
+    def _record(self, call: Callable[[Any], Any], title: str, batches: Batches, reached: Snapshot) -> Recorded:
+        """Records one call of the user's code on a batch. Steps, evaluations and called functions all come here."""
+        self.session.restart_generators(reached.instances(torch.Generator))
+        batch, memory = self._begin(batches, batches.first), self._replay.memory
+        functions = [each for each in reached.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
+        namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
+        changed_array = memory.watch(reached)
+        with recording_prints(self._replay.value) as (prints, printed), PythonMath(reached).shown(may_import=True):
+            with self._without_unknowns(reached), self.seal.closed(namespaces):
+                tracer = partial(identity.tracer_for, refuse=self._refuse_identity)
+                with noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow, tracer):
+                    returned = call(batch)
+            if place := changed_array():
+                raise changes.refusal_of_shared(place.path, f"`{title}`", self.session.code.step)
+            return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
+
+    @contextlib.contextmanager
+    def rerunning(
+        self, moment: Moment, function: Callable[[Any, Any], Any] | None, batches: Batches, given: Any, memo: Memo
+    ) -> Iterator[Recorded]:
+        """Runs a later step, or else evaluates `function`, on the `given` batch. It takes no snapshot (tape.py).
+
+        It yields all but the state, which the block reads. The user's variables stay as the call has left them.
+        """
+        own, replay = vars(self).copy(), self._replay
+        self._slots, self._latest, self._counters = moment.slots, moment.latest, moment.counters.copy()
+        replay.scaling = Scaling(is_state_read=self._changing.is_state_read)
+        try:
+            with contextlib.ExitStack() as stack:
+                stack.enter_context(torch.set_grad_enabled(moment.has_gradients))
+                stack.enter_context(replay.memory.forgetting())
+                if function:
+                    stack.enter_context(moment.tensors.shown())
+                else:
+                    moment.tensors.restore_elements()
+                replay.memo = memo
+                memo.begin()
+                stack.enter_context(memo.for_optimizers(self.session.optimizers, replay.add_condition))
+                batch = self._begin(batches, given)
+                with recording_prints(replay.value) as (prints, printed):
+                    returned = self.session.evaluate(function, batch) if function else self._take_step(batch)
+                yield Recorded({}, self._metrics(returned, "it") | printed, self._checks(), prints)
+        finally:
+            replay.memo = None
+            vars(self).update(own)
+
+    def _refuse_identity(self) -> None:
+        self._replay.origin = values.Origin()
+        raise self._replay.refuse(refusals.tests_identity())
+
+    def _add_callback(self, function: Callable[..., Any], untouched: Snapshot) -> None:
+        self.session.callbacks.append(function)
+        self.before_callbacks.append(untouched)
+
+    def _add_data(self, path: str, thing: Any) -> None:
+        if path not in self.session.registries:
+            self.session.registries[path] = thing
+            self.before_callbacks.append(Snapshot({path: thing}))
+
+    @contextlib.contextmanager
+    def _without_unknowns(self, reached: Snapshot) -> Iterator[None]:
+        """Returns a context that refuses the use of a variable whose object may not be as it seems."""
+        memory, alarms = self._replay.memory, list[Alarm]()
+
+        def forbid(places: list[Place]) -> None:
+            alarms.append(Alarm(tells_shapes=True))
+            stack.enter_context(wired(places, alarms[-1]))
+
+        def forbid_outdated() -> None:
+            forbid(memory.outdated_in(Snapshot({"locals": [*local_variables()]} | self.session.roots())))
+
+        try:
+            with contextlib.ExitStack() as stack, mock.patch.object(memory, "on_outdated", forbid_outdated):
+                forbid(reached.unknown() + memory.outdated_in(reached))
+                yield
+        finally:
+            for alarm in alarms:
+                if alarm.path:
+                    raise changes.refusal_of_unknown(alarm.path, alarm.lines) from None
+
+    def _take_step(self, batch: Any) -> Any:
+        with self._scheduled():
+            return self.session.step(batch)
+
+    def _run_step(self, batches: Batches) -> Recorded:
+        return self._record(self._take_step, "step", batches, self._snapshot)
+
+    def moment(self) -> Moment:
+        """Returns the end of the latest step."""
+        found = self._snapshot, TensorStates(self._snapshot), self._slots, self._constants
+        return Moment(*found, self._latest, self._counters.copy(), self._fixed, torch.is_grad_enabled())
+
+    @contextlib.contextmanager
+    def at(self, moment: Moment, more: Mapping[str, Any] = {}) -> Iterator[Snapshot]:
+        """Returns a context that goes on from a moment. All that it changes is undone, also in `more` roots."""
+        own, before = vars(self).copy(), self.session.snapshot(more)
+        self._snapshot, _, self._slots, self._constants, self._latest = moment[:5]
+        self._counters, self.before_callbacks = moment.counters.copy(), []
+        try:
+            with moment.tensors.shown(), torch.set_grad_enabled(moment.has_gradients):
+                yield before
+        finally:
+            for snapshot in (*reversed(self.before_callbacks), before):
+                snapshot.restore()
+            vars(self).update(own)
+
+    def step(self, batches: Batches, skipped: Collection[int] = ()) -> Recorded:
+        """Records the next step, as it goes if `GradScaler` skips at these forks and at no others."""
+        self._replay.scaling = scaling = Scaling(skipped, self._changing.is_state_read)
+        with scaling.noticing_reads():
+            recorded = self._run_step(batches)
+        self._changing.is_state_read, self._has_zeroed = scaling.is_state_read, self._has_zeroed or scaling.has_zeroed
+        recorded.forks = {call: self._replay.value(each) for call, each in scaling.forks.items()}
+        self._snapshot = self.session.snapshot()
+        if self._changing.apart and self._latest is self.made:
+            self._set_apart()
+        for place, kind in self._changing.numbers.values():
+            if (now := self._snapshot.counterpart(place)) and isinstance(now.was, Real):
+                now.put(as_number(now.was, kind))
+        if self._changing.numbers:
+            self._snapshot = self.session.snapshot()
+        self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
+        self._latest = self._finished(replace(recorded, state=self._read_state()))
+        return self._latest
+
+    def _set_apart(self) -> None:
+        """Gives tensors the memory of their own that they have after later steps, so that each can be a leaf."""
+        for path in sorted(self._changing.apart):
+            if twins := _twins(self._snapshot, path):
+                tensor = self._snapshot.tensors[path]
+                tensor.data = tensor.detach().clone()
+                for twin in twins:
+                    tensors.entangle(tensor, twin, refusals.shares_memory_at_first())
+        self._snapshot = self.session.snapshot()
+
+    def later_step(self, batches: Batches) -> Recorded | None:
+        """Records a step that must leave Python's state as it is. Returns None if more has to be in the state."""
+        before = self.moment()
+        recorded = self.step(batches)
+        was_wrong = self._has_zeroed and self._changing.is_state_read
+        if self.needs_more_state(before, batches) or was_wrong:
+            return None
+        self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
+        if self.seal.file_read:
+            raise self.seal.file_read
+        if found := changes_between(before.snapshot, self._snapshot):
+            changed = {id(each.before.was) for each in found}
+            paths = {path for path, x in before.snapshot.tensors.items() if id(x) in changed} - self._changing.apart
+            shared = {path for path in paths if _twins(before.snapshot, path)}
+            if parted := {path for path in shared if not _twins(self._snapshot, path)}:
+                self._changing.apart |= parted
+                return None
+            raise changes.refusal_of(found[0], lambda: self._run_step(batches))
+        if odd := before.slots.keys() ^ self._slots.keys():
+            raise BadInput(f"The step keeps {min(odd)} in a way that changes from step to step. Make it a buffer.")
+        recorded.footprint = Footprint(self._snapshot, Overlay.renewed(before.snapshot, self._snapshot))
+        return recorded
+
+    def needs_more_state(self, before: Moment, batches: Batches) -> bool:
+        """Notes the numbers and the constants that the latest step has changed, and tells whether any is new."""
+        found = changes_between(before.snapshot, self._snapshot)
+        known = len(self._changing.numbers), len(self._changing.tensors)
+        lost = sum(not self._snapshot.counterpart(place) for place, _ in self._changing.numbers.values())
+        if self._changing.add_numbers(found):
+            self._changing.lost.add(lost)
+            if len(self._changing.lost) > _MOST_RENAMINGS:
+                raise changes.refusal_of(next(filter(_is_numeric, found)), lambda: self._run_step(batches))
+        now = {name: self._numbering(value) for name, value in self._constants.items()}
+        self._changing.tensors |= {name for name, x in before.constants.items() if now.get(name) != self._numbering(x)}
+        self._changing.tensors |= before.slots.keys() & self._constants.keys()
+        return known != (len(self._changing.numbers), len(self._changing.tensors))
+
+    def evaluate(self, function: Callable[[Any, Any], Any], batches: Batches, moment: Moment) -> Recorded:
+        """Records an evaluation or a called function, and undoes whatever it changes."""
+        title, roots = getattr(function, "__name__", "evaluate"), {"function": function}
+
+        def run(reached: Snapshot) -> Recorded:
+            self._counters = moment.counters.copy()
+            return self._record(partial(self.session.evaluate, function), title, batches, reached)
+
+        with self.at(moment, roots):
+            recorded = self._finished(run(before := self.session.snapshot(roots)))
+            recorded.footprint = Footprint(before, Overlay.back_to(before))
+            self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
+            found = list(before.changes_until(after := self.session.snapshot(roots)))
+            self.noted.extend(each.before for each in found if _notes_a_result(each))
+            if self.seal.file_read or any(each.after.key != "training" for each in found):
+                self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
+        return recorded
+
+    def _require_repeatable(
+        self, run: Callable[[Snapshot], Recorded], before: Snapshot, look: Callable[[], Snapshot], title: str
+    ) -> None:
+        """Refuses a function whose results depend on what its earlier calls have changed. It may keep a log."""
+        second = run(before)
+        if self.seal.file_read:
+            raise self.seal.file_read
+        if not (found := list(before.changes_until(after := look()))):
+            return
+        if not (hidden := [each for each in found if not each.after.is_variable and not _is_numeric(each)]):
+            for each in filter(_is_numeric, found):  # As unknown numbers, they cannot be branched on.
+                dtype = torch.int64 if _kind(each) is int else torch.float64
+                each.after.put(Number(self._input(each.after.path, (), dtype)))
+            if run(after).is_like(second):
+                return
+        raise changes.refusal_of((hidden or found)[0], lambda: run(after), f"`{title}`")
+
+    def results(
+        self, first: Recorded, later: Recorded, checks: Iterable[str]
+    ) -> tuple[dict[str, Value], dict[str, Value]]:
+        """Returns all that two steps compute under the same names and in the same types, as in "metrics/loss"."""
+        if [each.fmt for each in first.prints] != [each.fmt for each in later.prints]:
+            raise BadInput("The first step calls jax.debug.print with other texts than later ones. Keep them the same.")
+        shapes = [{name: value.shape for name, value in each.metrics.items()} for each in (first, later)]
+        if odd := sorted(shapes[0].items() ^ shapes[1].items()):
+            raise BadInput(
+                f'The metric "{odd[0][0]}" is missing from some steps, or changes its shape. Keep both fixed.'
+            )
+        pairs = {name: (first.state[name], value) for name, value in later.state.items()}
+        for name, value in later.metrics.items():
+            dtype = torch.promote_types(to_torch(value.dtype), to_torch(first.metrics[name].dtype))
+            one, other = (self._replay.converted(each, value.shape, dtype) for each in (first.metrics[name], value))
+            pairs[f"metrics/{name}"] = one, other
+        for message in checks:
+            pairs[f"checks/{message}"] = (
+                self._all(first.checks.get(message, [])),
+                self._all(later.checks.get(message, [])),
+            )
+        return {name: pair[0] for name, pair in pairs.items()}, {name: pair[1] for name, pair in pairs.items()}
+
+    def selected(self, condition: Value, one: Recorded, other: Recorded) -> Recorded:
+        """Returns a recording that is `one` if a condition holds, and otherwise `other`."""
+        if one.is_like(other):
+            return other
+        numbers = [{text: [*map(self._numbering, x)] for text, x in each.checks.items()} for each in (one, other)]
+        odd = [text for text in one.checks | other.checks if numbers[0].get(text) != numbers[1].get(text)]
+        merged = Merge(*self.results(one, other, odd), (), condition).results
+        state = {name: merged[name] for name in other.state}
+        checks = other.checks | {text: [merged[f"checks/{text}"]] for text in odd}
+        return Recorded(state, {name: merged[f"metrics/{name}"] for name in other.metrics}, checks, other.prints)
+
+    @property
+    def is_first(self) -> Value:
+        """Whether no step has been taken yet."""
+        return self.inputs["is_first", "", (), np.dtype(bool)]
+
+    def is_later(self) -> Value:
+        """Returns whether a step has been taken."""
+        return self._replay.value(~self._replay.tensor(self.is_first))
+
+    def _all(self, conditions: list[Value]) -> Value:
+        return self._replay.apply(_conjunction(len(conditions)), conditions)[0]
+
+    def _checks(self) -> dict[str, list[Value]]:
+        """Returns the conditions by their messages without the lines, which must not be part of a leaf's name."""
+        found = {GUARD: [guard.holds for guard in self._guards]} if self._guards else {}
+        for text, conditions in self._replay.conditions.items():
+            found.setdefault(re.sub(r"^.*:\d+: ", "", text), []).extend(conditions)
+        return found
+
+    def _metrics(self, returned: Any, function: str) -> dict[str, Value]:
+        metrics = {}
+        for name, leaf in leaves_of(returned).items():
+            if type(leaf) is Tripwire:
+                leaf.ring()
+            if isinstance(leaf, np.ndarray):
+                leaf = torch.from_numpy(leaf.copy())
+            leaf = as_number(leaf) if isinstance(leaf, Real | np.bool_) else leaf
+            if isinstance(leaf, Number | torch.Tensor):
+                metrics[name] = self._replay.value(leaf.tensor if isinstance(leaf, Number) else leaf)
+            elif leaf is not None:
+                raise BadInput(f'{function} returns a {type(leaf).__name__} at "{name}". Return tensors and numbers.')
+        return metrics
+
+    def _finished(self, recorded: Recorded) -> Recorded:
+        """Refuses a recording that uses a tensor which an earlier one left where no snapshot looks."""
+
+        def is_old(call: Call) -> bool:
+            return call.serial < self._start and (call.routine is not None or call in self.stored)
+
+        for call in calls_behind(recorded.values, is_old):
+            if any(is_old(each.call) and not self._numbering.is_constant(each) for each in call.operands):
+                raise refusals.outlives_its_step().at(call.origin.traceback)
+        return recorded
+
+
+@cache
+def _conjunction(count: int) -> Routine:
+    types = [jax.ShapeDtypeStruct((), bool)] * count
+    return Routine(lambda *conditions: [reduce(jax.numpy.logical_and, conditions, jax.numpy.array(True))], types)
+
+
+def _twins(snapshot: Snapshot, path: str) -> list[torch.Tensor]:
+    """Returns the other tensors on the storage of the one at a path, if that one fills it."""
+    tensor = snapshot.tensors.get(path)
+    if type(tensor) is not TracedTensor or not Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
+        return []
+    return [x for x in snapshot.instances(TracedTensor) if x is not tensor and storage_id(x) == storage_id(tensor)]
+
+
+def _is_numeric(change: Change) -> bool:
+    """A boolean is left out, since it is only ever branched on."""
+    are_numbers = all(isinstance(x.was, Real | Number) and not isinstance(x.was, bool) for x in change)
+    is_too_large = any(isinstance(each.was, int) and abs(each.was) >= 1 << 63 for each in change)
+    is_one_place = change.before.path == change.after.path and change.after.is_writable
+    return are_numbers and is_one_place and not is_too_large and not change.after.outermost_copy
+
+
+def _notes_a_result(change: Change) -> bool:
+    is_result = isinstance(change.after.was, Number) or tensors.is_unknown_scalar(change.after.was)
+    return is_result and change.before.is_variable and isinstance(change.before.was, Real | None)
+
+
+def _kind(change: Change) -> type:
+    kinds = [each.was.kind if isinstance(each.was, Number) else type(each.was) for each in change]
+    return int if all(issubclass(kind, Integral) for kind in kinds) else float

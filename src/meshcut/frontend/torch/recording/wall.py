@@ -1,0 +1,293 @@
+"""Runs the host's part of a job, which is `batch` and the scheduler, and confirms the recording before each step.
+
+In the eager loop, `batch`, the scheduler and the step share Python's variables. Here the step's Python runs with no
+data, and the host's code runs in any order and in several processes. So whenever that runs:
+
+- it sees the variables as `make` and the step have left them;
+- each number that the step computes holds a tripwire, and for the scheduler so does all that `batch` has changed.
+
+Whatever the host's code tells the step shows on the tape (tape.py).
+"""
+
+import contextlib
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+
+from meshcut.data import Rows
+from meshcut.errors import BrokenRule
+from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, shapes_of
+from meshcut.frontend.torch.recording.originals import Originals
+from meshcut.frontend.torch.recording.recorded import Phase
+from meshcut.frontend.torch.recording.recorded_run import RecordedRun
+from meshcut.frontend.torch.recording.recorder import SCHEDULED
+from meshcut.frontend.torch.recording.schedule import PROBED_STEPS
+from meshcut.frontend.torch.recording.tape import TELL_THE_STEP, Tape
+from meshcut.frontend.torch.recording.watch import Watch, state_of_tensor
+from meshcut.frontend.torch.state import changes
+from meshcut.frontend.torch.state.heap import Place, Snapshot
+from meshcut.frontend.torch.state.holders import hash_of_bytes, is_meshcuts
+from meshcut.frontend.torch.state.overlay import Overlay, wired
+from meshcut.frontend.torch.state.settings import keeping_settings
+from meshcut.frontend.torch.symbolic.refusals import Crossing
+from meshcut.frontend.torch.symbolic.tripwires import Alarm
+from meshcut.frontend.torch.tracing.session import LEAST_DATASET
+
+T = TypeVar("T")
+_PROBED_BATCHES = 3
+_MANY_CALLS = 10**9
+
+
+class _Fence:
+    """Tripwires for the variables that one side changes, which stand there while another side runs."""
+
+    def __init__(self, owner: str, alarm: Alarm) -> None:
+        self._owner, self.alarm = owner, alarm
+        self._places: dict[tuple[int, Any], Place] = {}
+
+    def add(self, places: Iterable[Place]) -> None:
+        self._places |= {(id(place.group.owner.thing), place.path): place for place in places}
+
+    def run(self, who: str, function: Callable[[], T], source: Any) -> T:
+        """Calls a function, and refuses it if it reads or sets one of the variables."""
+        assigned: list[str] = []
+        try:
+            with wired(self._places.values(), self.alarm) as assigned:
+                return function()
+        finally:
+            if path := self.alarm.path or next(iter(assigned), None):
+                reason = f"The job's `{who}` uses `{path}`, which {self._owner} changes. It would never see that."
+                lines = self.alarm.lines or changes.definition_of(source)
+                remedy = "Work the value out from the number of the step, or move this code into the step."
+                raise Crossing("\n".join([reason, *lines, remedy])) from None
+
+
+class Wall:
+    """Runs the host's code of a job that has been recorded."""
+
+    def __init__(self, recorded_run: RecordedRun, evaluations: Evaluations, is_pure: bool) -> None:
+        """The recordings of a job that `is_pure` are confirmed only for its first batches."""
+        self.is_pure = is_pure
+        self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
+        self._lock, self._refusal = threading.RLock(), ""
+        self._with_flags = {tuple[str, ...](): recorded_run}
+        self._of_step = _Fence("the step or an evaluation", Alarm(hears_all_threads=True, tells_shapes=True))
+        self._of_batch = _Fence("`batch`", Alarm())
+        self._latest: tuple[int, Any] = -1, None
+        """The number of the latest training batch, and that batch as the user's function has returned it."""
+        self._moved = recorded_run.variables.moved_tensors()
+        """The real tensors that the step has only moved to its device. The host's code gets those, not the copies."""
+        self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
+        self._originals = Originals(recorded_run)
+        with self.as_recorded():
+            self._tapes = {phase.batches: self._tapes_of(phase, evaluations) for phase in recorded_run.steady}
+            reached = Snapshot(recorded_run.roots())
+            for place in reached.numbers.values():
+                self._of_step.add([place] if place.is_variable else reached.places_of(place.group.owner.thing))
+            self._of_step.add(recorded_run.recorder.noted + recorded_run.recorder.varying)
+            sources = recorded_run.start.batches.function, self._schedule and self._schedule.function
+            reached = Snapshot({"batch": [*_behind(sources)]} if recorded_run.memory else {}, most_items=LEAST_DATASET)
+            self._of_step.add(recorded_run.memory.outdated_in(reached))
+            self._changed_array = recorded_run.memory.watch(reached)
+            reached = self._schedule.snapshot() if self._schedule else Snapshot({})
+            self._of_batch.alarm.lengths = reached.lengths()
+            self._of_scheduler = Watch(reached)
+
+    def _tapes_of(self, phase: Phase, evaluations: Evaluations) -> dict[Batches, Tape]:
+        """Returns the tapes of a phase's step and evaluations, by their batches."""
+        tapes = {phase.batches: Tape(self.recorded_run, phase, phase.batches, phase.step)}
+        for name, recorded in phase.evaluated.items():
+            function, batches = evaluations[name]
+            tapes[batches] = Tape(self.recorded_run, phase, batches, recorded, function)
+        return tapes
+
+    @contextlib.contextmanager
+    def as_recorded(self) -> Iterator[None]:
+        """Returns a context in which the user's variables are as `make` and the step have left them."""
+        with self._lock:
+            self.recorded_run.variables.take_in_assignments()
+            with self.recorded_run.variables.shown():
+                yield
+
+    def with_flags(self, flags: tuple[str, ...]) -> RecordedRun:
+        """Returns the recordings for a state that has these flags of unmade.py."""
+        with self._lock:
+            if flags not in self._with_flags:
+                self._with_flags[flags] = self.recorded_run.with_flags(flags)
+            return self._with_flags[flags]
+
+    def guarded(self, missing: set[str]) -> set[str]:
+        """Returns those of some leaves that the first step may initialise, although `make` creates them."""
+        made = set(self.recorded_run.recorder.made.state)
+        with self.as_recorded(), self.recorded_run.first_changes(self.recorded_run.steady[0]) as changes:
+            return changes.guarded(missing) | (missing & self.recorded_run.special_at_first() & made)
+
+    def probe(self, batches: Batches) -> None:
+        """Runs the start of the loop, so that most jobs which break a rule are refused before they train."""
+        with _unless_short():
+            for number in range(_PROBED_BATCHES):
+                after_a_step = self._sample(number)
+                again = self._sample(number) if number == 1 else after_a_step
+                self.confirm_step(number)
+                if again != after_a_step and self._sample(number) == after_a_step:
+                    reason = "The job's `batch` reads a variable that it sets and that the step resets."
+                    remedy = "A batch is also made with no step before it, so work the value out from its number."
+                    raise Crossing("\n".join([reason, *changes.definition_of(batches.function), remedy]))
+        with self.as_recorded():
+            for kind, tape in self._tapes[batches].items():
+                if kind is not batches:
+                    tape.confirm(kind.first, f"{kind.name}({kind.number})")
+        if self._schedule:
+            last = 0
+            with _unless_short():
+                for number in range(PROBED_STEPS):
+                    self.scheduled(last := number)
+            with _unless_short():
+                self.confirm(batches.first, 0, f"step {last + 1} of the schedule", scheduled_to=last)
+            self.scheduled(0, moves=True)
+        with _unless_short():
+            self._require_deaf_to_calls(batches)
+
+    def _sample(self, number: int) -> list[int]:
+        """Makes a batch, and returns the hashes of its arrays. Of lazy rows it loads one."""
+        leaves = self.batch(number).values()
+        return [hash_of_bytes(np.asarray(leaf[:1] if isinstance(leaf, Rows) else leaf)) for leaf in leaves]
+
+    def _require_deaf_to_calls(self, batches: Batches) -> None:
+        """Refuses a step that would change once `batch` has counted its own calls. A new process would count from 0."""
+        snapshots = []
+        for _ in range(2):
+            self._sample(0)
+            with self.as_recorded():
+                snapshots.append(Snapshot(self.recorded_run.roots(), most_items=LEAST_DATASET))
+        found = snapshots[0].changes_until(snapshots[1])
+        counts = [new for old, new in found if new.is_variable and {type(old.was), type(new.was)} <= {int, float}]
+        if counts:
+            later = Overlay.of((each.group.holder, each.key, each.was + _MANY_CALLS) for each in counts)
+            with self.as_recorded(), later.shown():
+                self._tapes[batches][batches].confirm(batches.first, "a later call of `batch`, which counts its calls,")
+
+    def batch(self, step: int) -> dict[str, Any]:
+        """Makes a training batch, with the schedule's leaves."""
+        with self._lock:
+            scheduled = self.scheduled(step)
+            batch, arrays = self._make(self.recorded_run.phase_of(step).batches, step, step)
+            self._latest = step, batch
+        return scheduled | arrays
+
+    def evaluation_batch(self, kinds: Iterable[Batches], number: int, steps: int) -> dict[str, Any]:
+        """Makes a batch to evaluate on after so many `steps`. Its function was recorded for some `kinds` of shapes."""
+        kinds = list(kinds)
+        batch, arrays = self._make(kinds[0], number, steps)
+        if self.is_pure and number >= _PROBED_BATCHES:
+            return arrays
+        tapes = self._tapes[self.recorded_run.phase_of(max(steps - 1, 0)).batches]
+        with self.as_recorded(), self._refusing_for_good():
+            if kind := next((each for each in kinds if each in tapes and each.shapes == shapes_of(arrays)), None):
+                tapes[kind].confirm(batch, f"{kind.name}({number})")
+        return arrays
+
+    def _make(self, batches: Batches, number: int, steps: int) -> tuple[Any, dict[str, Any]]:
+        """Makes a batch as the eager loop would after so many `steps`. Returns it, and its arrays."""
+        run: Callable[..., Any] = partial(self.as_batch, batches, steps)
+
+        def guarded(rows: Rows) -> Rows:
+            return DerivedRows(rows, lambda span: run(lambda: rows[span]))
+
+        batch, arrays = run(partial(batches.make, number))
+        return batch, {name: guarded(leaf) if isinstance(leaf, Rows) else leaf for name, leaf in arrays.items()}
+
+    def confirm_step(self, step: int) -> None:
+        """Refuses a step for whose own batch Python would not do what was recorded."""
+        with self._lock:
+            if self._latest[0] != step:
+                self.batch(step)
+            with self._refusing_for_good():
+                self.confirm(self._latest[1], step, f"batch({step})")
+
+    def confirm(self, batch: Any, step: int, label: str, scheduled_to: int | None = None) -> None:
+        """Does the same for any batch, which errors call `label`."""
+        if self.is_pure and step >= _PROBED_BATCHES:
+            return
+        batches = self.recorded_run.phase_of(step).batches
+        with self._lock:
+            self._originals.require_unchanged()
+            position = step if scheduled_to is None else scheduled_to
+            if self._schedule and self._schedule.position != position:
+                self.scheduled(position, moves=True)
+            with self.as_recorded():
+                self._tapes[batches][batches].confirm(batch, label)
+
+    def as_batch(self, batches: Batches, steps: int, read: Callable[[], T]) -> T:
+        """Calls a function that reads the data, under the rules for a batch that follows so many steps."""
+        return self._run(batches.name, steps, partial(self._apart_from_scheduler, read), batches.function)
+
+    def scheduled(self, step: int, moves: bool = False) -> dict[str, Any]:
+        """Returns the leaves that the schedule adds to a batch. If it `moves`, the scheduler is then at that step."""
+        if not (schedule := self._schedule):
+            return {}
+        with self._lock:
+            if schedule.has_passed(step, moves):
+                with self.as_recorded(), self.recorded_run.after(0).variables.shown():
+                    schedule.restart()
+            call = partial(self._of_batch.run, "schedule", partial(schedule, step, moves), schedule.function)
+            settings = self._run("schedule", step, call, schedule.function)
+        return {SCHEDULED + name: value for name, value in settings.items()}
+
+    def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
+        variables = self.recorded_run.after(steps).variables
+        with self.as_recorded(), self._refusing_for_good(), variables.shown(), Overlay.of(self._moved).shown():
+            with keeping_settings(who, source):
+                result = self._of_step.run(who, function, source) if steps else function()
+            if place := self._changed_array():
+                raise changes.refusal_of_shared(place.path, f"`{who}`", source)
+            for (holder, key, _), state in zip(self._moved, self._states_of_moved, strict=True):
+                if not torch.is_tensor(now := holder.read().get(key)) or state_of_tensor(now) != state:
+                    reason = f"The job's `{who}` changes `{key}`, which the step reads."
+                    raise Crossing("\n".join([reason, *changes.definition_of(source), TELL_THE_STEP]))
+        return result
+
+    @contextlib.contextmanager
+    def _refusing_for_good(self) -> Iterator[None]:
+        """A call that was refused has gone halfway, so a second try might pass over the line at fault."""
+        if self._refusal:
+            raise Crossing(self._refusal)
+        try:
+            yield
+        except Crossing as refusal:
+            self._refusal = str(refusal)
+            raise
+
+    def _apart_from_scheduler(self, function: Callable[[], T]) -> T:
+        """Calls a batch function, and fences off from the scheduler whatever it changes."""
+        self._of_scheduler.restart()
+        result = function()
+        if not self._of_scheduler.is_unchanged():
+            self._of_batch.add(self._of_scheduler.changed_variables())
+        return result
+
+
+@contextlib.contextmanager
+def _unless_short() -> Iterator[None]:
+    """The data or the schedule may end early. A run that gets so far will report it."""
+    try:
+        yield
+    except BrokenRule:
+        raise
+    except Exception:
+        return
+
+
+def _behind(source: Any, depth: int = 4) -> Iterator[Any]:
+    """Yields the user's objects inside one of Meshcut's sources of data, which no snapshot looks into."""
+    if depth and (type(source) in (list, tuple, dict) or is_meshcuts(source)):
+        parts = vars(source) if is_meshcuts(source) and hasattr(source, "__dict__") else source
+        if isinstance(parts, list | tuple | dict) and len(parts) <= LEAST_DATASET:
+            for part in parts.values() if isinstance(parts, dict) else parts:
+                yield from _behind(part, depth - 1)
+    else:
+        yield source

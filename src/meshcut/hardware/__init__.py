@@ -1,0 +1,1 @@
+"""Describes the devices and links that a plan is made for."""

@@ -1,0 +1,133 @@
+"""Lays out one machine's share of an order's arguments and results (see protocol/calls.py) in an in-memory file.
+
+    | the order | each distinct block of the arguments | each rank's figures | the blocks of the results |
+                 <------ from the caller ------------> <--------------- to the caller ------------------>
+
+Of the ranks that hold one block of a result, only the first in the mesh writes it. Every rank's figures include a hash
+of its copy, so the caller can compare the replicas. The caller and the workers each work out this layout.
+"""
+
+import functools
+import itertools
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from meshcut.backends.executable import Bundle
+from meshcut.errors import MeshcutError
+from meshcut.rpc import frames
+from meshcut.runtime.loader.block_files import write_block
+from meshcut.runtime.loader.ring import BlockLayout
+from meshcut.runtime.protocol.calls import Order
+from meshcut.sharding import Box, Sharding
+
+ORDER_BYTES = 256
+_COSTS = 2
+"""A rank's figures are this many words for what the call cost, and then a hash for each result."""
+
+
+class Answer(NamedTuple):
+    """An order's results as whole arrays, and what it cost the worst worker."""
+
+    arrays: list[np.ndarray]
+    sent_bytes: int
+    process_bytes: int
+
+
+class Parcel:
+    """The layout for one function and the ranks of one machine."""
+
+    def __init__(
+        self, bundle: Bundle, is_stateless: bool, function: str, has_arguments: bool, ranks: tuple[int, ...]
+    ) -> None:
+        executable = bundle.functions[function]
+        given = executable.inputs if is_stateless else bundle.batch_of(function)
+        self.arguments = BlockLayout(given if has_arguments else (), ranks)
+        self.results = bundle.metrics if function == "step" and not is_stateless else executable.outputs
+        self.ranks = ranks
+        self.holders = [_first_holders(leaf.sharding, leaf.shape, bundle.mesh.size) for leaf in self.results]
+        """For each result and each rank of the mesh, the first rank that has the same block."""
+        self.results_at = end = ORDER_BYTES + self.arguments.size_bytes
+        end += 8 * len(ranks) * (_COSTS + len(self.results))
+        self._result_at: dict[tuple[int, int], int] = {}
+        for (index, leaf), rank in itertools.product(enumerate(self.results), ranks):
+            if self.holders[index][rank] == rank and leaf.block_bytes:
+                self._result_at[index, rank], end = end, end + leaf.block_bytes
+
+    def write_results(self, file: int, rank: int, blocks: Iterator[np.ndarray], costs: tuple[int, int]) -> None:
+        """Writes a rank's figures, and those of its blocks that no earlier rank holds."""
+        figures = list(costs)
+        for index, (leaf, block) in enumerate(zip(self.results, blocks, strict=True)):
+            figures.append(_hash(_without_padding(block, leaf.sharding.box(leaf.shape, rank))))
+            if (offset := self._result_at.get((index, rank))) is not None:
+                write_block(file, offset, block)
+        write_block(file, self.results_at + 8 * len(figures) * self.ranks.index(rank), np.array(figures, np.uint64))
+
+    def unpack(self, data: bytearray | memoryview, arrays: Sequence[np.ndarray]) -> dict[int, list[int]]:
+        """Copies this machine's blocks of the results into whole arrays, and returns each rank's figures."""
+        for (index, rank), offset in self._result_at.items():
+            box = (leaf := self.results[index]).sharding.box(leaf.shape, rank)
+            block: np.ndarray = np.ndarray(leaf.block_shape, leaf.dtype, data, offset - self.results_at)
+            arrays[index][tuple(slice(*span) for span in box)] = _without_padding(block, box)
+        figures: np.ndarray = np.ndarray((len(self.ranks), _COSTS + len(self.results)), np.uint64, data)
+        return dict(zip(self.ranks, figures.tolist(), strict=True))
+
+
+class Parcels:
+    """The layouts of one bundle, each worked out once."""
+
+    def __init__(self, bundle: Bundle, is_stateless: bool = False) -> None:
+        self._layout = functools.cache(functools.partial(Parcel, bundle, is_stateless))
+
+    def of(self, order: Order, ranks: tuple[int, ...]) -> Parcel:
+        """Returns the layout of an order on the machine with these ranks."""
+        return self._layout(order.function, order.has_arguments, ranks)
+
+    def assemble(self, order: Order, by_machine: Mapping[tuple[int, ...], bytearray | memoryview]) -> Answer:
+        """Joins the machines' results. For a call, it raises if two replicas of a block differ."""
+        parcels = [self.of(order, ranks) for ranks in by_machine]
+        arrays, figures = [np.empty(leaf.shape, leaf.dtype) for leaf in parcels[0].results], dict[int, list[int]]()
+        for parcel in parcels:
+            figures |= parcel.unpack(by_machine[parcel.ranks], arrays)
+        for index, holders in enumerate(parcels[0].holders if order.call else ()):
+            for rank, first in enumerate(holders):
+                if figures[rank][_COSTS + index] != figures[first][_COSTS + index]:
+                    raise MeshcutError(
+                        f'Workers {first} and {rank} hold different copies of the result "'
+                        f'{parcels[0].results[index].name}". This is a fault in a processor, in a custom rule or in '
+                        "Meshcut. If it repeats, please report it."
+                    )
+        return Answer(arrays, *(max(each[cost] for each in figures.values()) for cost in range(_COSTS)))
+
+
+def order_header(order: Order) -> bytes:
+    """Returns the first bytes of an order's file."""
+    return bytes(frames.encode(order).ljust(ORDER_BYTES))
+
+
+def read_order(file: int) -> Order:
+    """Returns the order that a file is for."""
+    header, start = os.pread(file, ORDER_BYTES, 0), frames.LENGTH.size
+    order: Order = frames.decode(header[start : start + frames.body_bytes(header[:start])], Order)
+    return order
+
+
+@functools.lru_cache(maxsize=256)
+def _first_holders(sharding: Sharding, shape: tuple[int, ...], workers: int) -> tuple[int, ...]:
+    first: dict[Box, int] = {}
+    return tuple(first.setdefault(sharding.box(shape, rank), rank) for rank in range(workers))
+
+
+def _without_padding(block: np.ndarray, box: Box) -> np.ndarray:
+    return np.asarray(block[tuple(slice(stop - start) for start, stop in box)])
+
+
+def _hash(array: np.ndarray) -> int:
+    """Hashes an array's elements in order. One that is not contiguous is copied only a little at a time."""
+    hasher, raw = xxhash.xxh3_64(), array.view(f"V{array.itemsize}")
+    for chunk in np.nditer(raw, ["external_loop", "buffered", "zerosize_ok"], order="C"):
+        hasher.update(np.ascontiguousarray(chunk).view(np.uint8).data)
+    return hasher.intdigest()
