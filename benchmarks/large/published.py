@@ -81,7 +81,8 @@ def video_model(layers: int | None):
 def text_batch(number: int, rows: int, length: int, is_packed: bool):
     """A packed row holds several documents, which Transformers tells apart by their positions."""
     random = np.random.default_rng(number)
-    batch = {"input_ids": (ids := random.zipf(1.2, (rows, length)) % 32000), "labels": ids}
+    ids = (32000 ** random.random((rows, length), np.float32)).astype(np.int32)  # Zipf's law.
+    batch = {"input_ids": ids, "labels": ids}
     if is_packed:
         places = np.arange(length)
         starts = np.where(random.random((rows, length)) < 1 / MEAN_DOCUMENT, places, 0)
