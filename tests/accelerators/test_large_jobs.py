@@ -32,3 +32,22 @@ def test_xla_compiles_the_layers_inside_microbatches_only_once():
     hlo = compiler.compile_module(plan.stablehlo(), TARGETS["h100"], 16, True).hlo
     trips = re.findall(r'known_trip_count":{"n":"(\d+)', hlo)
     assert trips.count("8") == 1 and trips.count("3") <= 2
+
+
+def test_the_figures_before_the_kernels_are_generated_are_the_final_ones():
+    plan = plan_of("dense-8b", 1, layers=4, vocab=1024, batch=16)
+    module = plan.stablehlo()
+    assert len(module) > compiler.LARGE_MODULE_BYTES
+    early, whole = (compiler.compile_module(module, TARGETS["h100"], 16, with_hlo) for with_hlo in (False, True))
+    assert early.device_bytes == whole.device_bytes
+    assert early.replayed == pytest.approx(whole.replayed)
+    bundle = plan.compiled.bundle
+    assert bundle.replayed_step_s == pytest.approx(bundle.timeline_step_s, rel=0.2)
+    assert plan.predicted_step_s == max(bundle.replayed_step_s, bundle.timeline_step_s)
+    assert sum(plan.time_spent) == pytest.approx(plan.predicted_step_s)
+
+
+def test_a_compiler_that_passes_its_deadline_ends_the_planning(monkeypatch):
+    monkeypatch.setenv(compiler.DEADLINE_VARIABLE, "0")
+    with pytest.raises(compiler.CompilerTooSlow, match=compiler.DEADLINE_VARIABLE):
+        plan_of("dense-8b", 1, layers=2, vocab=512, batch=16)

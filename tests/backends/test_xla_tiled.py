@@ -136,3 +136,24 @@ def test_a_gather_in_mesh_order_moves_nothing_locally():
 )
 def test_the_bytes_of_a_module_count_every_trip(source, destination, elements):
     assert sent_bytes(exported(Transfer((24,), source, destination), jnp.bfloat16, trips=5), MESH) == 10 * elements
+
+
+def maximum_over(devices):
+    mesh = Mesh.of({"x": devices})
+    return mesh, Transfer((4,), Sharding(((),), mesh.sub_axes, ReduceOp.MAX), Sharding.replicated(1))
+
+
+def test_the_module_of_a_maximum_does_not_grow_with_the_mesh():
+    def operations(devices):
+        (mesh, transfer), target = maximum_over(devices), TARGETS["h100"]
+        collectives, sharding = TiledCollectives(mesh, target, "cuda", checksums=True), axes.stacked(mesh)
+        move = axes.on_stacks(lambda block: collectives.transfer(collectives.start(), [(transfer, block)])[1], sharding)
+        stack = jax.ShapeDtypeStruct((devices, 4), np.float32, sharding=sharding)
+        return len(mlir.walk(AcceleratorPlatform(target).lower(move, [stack], 0, sharding).module))
+
+    assert operations(4096) < operations(64) + 50
+
+
+@pytest.mark.parametrize("reduce_op", [ReduceOp.MAX, ReduceOp.MIN, ReduceOp.XOR])
+def test_a_tall_stack_of_terms_is_folded_whole(reduce_op):
+    check([(Transfer((5, 3), Sharding(((), ()), MESH.sub_axes, reduce_op), WHOLE), "int32")])

@@ -27,6 +27,8 @@ from meshcut.errors import MeshcutError
 
 IDLE_S = 5.0
 """How long an idle compiler waits for more work before it is ended."""
+STILL_BUSY = "still_busy"
+"""A child sets this field if it answers before XLA has finished. It is then ended, since XLA cannot be interrupted."""
 
 
 class Reply(NamedTuple):
@@ -82,16 +84,24 @@ class Compiler:
         self._connection = Connection(ours.detach())
         self._timer: threading.Timer | None = None
 
-    def compile(self, code: bytes, **request: Any) -> Reply:
-        """Compiles a StableHLO module, and releases the compiler."""
+    def compile(self, code: bytes, deadline_s: float | None = None, **request: Any) -> Reply:
+        """Compiles a StableHLO module, and releases the compiler. Raises TimeoutError once the deadline has passed."""
+        is_busy = True
         try:
             self._connection.send_bytes(json.dumps(request).encode())
             self._connection.send_bytes(code)
-            return Reply(json.loads(self._connection.recv_bytes()), self._connection.recv_bytes(), self._take_log())
+            if self._connection.poll(deadline_s):
+                fields = json.loads(self._connection.recv_bytes())
+                is_busy = fields.pop(STILL_BUSY, False)
+                return Reply(fields, self._connection.recv_bytes(), self._take_log())
         except (EOFError, OSError):
             raise CompilerDied(self._process.wait(), self._take_log()) from None
         finally:
+            if is_busy:
+                self._process.kill()
+                self._process.wait()
             self.release()
+        raise TimeoutError
 
     def release(self) -> None:
         """Makes the compiler available to others, and ends it if nobody wants it within `IDLE_S`."""

@@ -22,6 +22,8 @@ SAVED_PREFIX = "(saved)/"
 """The start of the names of the leaves that hold a step's intermediate values (see frontend/saving.py)."""
 EFFECTS = "(effects)"
 """The start of the names of the outputs that hold the arguments of prints and checks."""
+WAITING = "waiting for"
+"""The start of the names of the parts of a replayed call in which no kernel runs."""
 SET_PREFIX, LAST_BATCH = "evaluate/", "/last"
 """The data set "valid" has the function "evaluate/valid", and "evaluate/valid/last" if its last batch is short."""
 
@@ -128,6 +130,8 @@ class Executable(msgspec.Struct, frozen=True):
     """The options under which an accelerator's module was certified, and with which workers compile it."""
     overlaps: bool = False
     """Whether those include the options that pipeline collectives."""
+    replayed: dict[str, float] = {}
+    """The parts of one call's time, by the schedule that XLA has compiled for a GPU (accelerator/schedule.py)."""
     groups: tuple[str, ...] = ()
     """A name for each way in which a GPU's module divides the devices into groups. Each takes an NCCL communicator."""
     greeting: "Executable | None" = None
@@ -194,6 +198,17 @@ class Bundle(msgspec.Struct, frozen=True):
     """What the model needs for one step, on all devices together (compiler/model_flops)."""
     slot_bytes: int = 0
     """A bound on the slots that the agent holds for each worker, or 0 if the cap has no room for any."""
+    timeline_step_s: float = 0.0
+    """The step by the planner's model. `predicted_step_s` is the longer of this and `replayed_step_s`."""
+
+    @property
+    def replayed(self) -> dict[str, float]:
+        """The parts of the step by XLA's compiled schedule. Only a GPU's plan has any."""
+        return self.functions["step" if "step" in self.functions else "call"].replayed
+
+    @property
+    def replayed_step_s(self) -> float:
+        return sum(self.replayed.values())
 
     @property
     def at_peak_s(self) -> float | None:
@@ -220,7 +235,8 @@ class Bundle(msgspec.Struct, frozen=True):
     def figures(self) -> dict[str, object]:
         """The fields that `--json` prints for a plan."""
         names = ("plan_hash", "peak_bytes", "process_bytes", "sent_bytes", "collectives", "predicted_step_s")
-        more = ("slot_bytes", "machine_sent_bytes", "optimality_gap", "model_flops", "predicted_mfu")
+        more: tuple[str, ...] = ("slot_bytes", "machine_sent_bytes", "optimality_gap", "model_flops", "predicted_mfu")
+        more += ("timeline_step_s", "replayed_step_s") if self.replayed_step_s else ()
         figures = {name: getattr(self, name) for name in (*names, *more)}
         return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
 

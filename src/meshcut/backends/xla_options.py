@@ -39,6 +39,8 @@ PINNED = SCHEDULING | {
     "xla_gpu_shard_autotuning": False,
     # Short of memory, XLA would repeat a collective, and no checksum would cover what arrived the second time.
     "xla_disable_hlo_passes": "rematerialization",
+    # With JAX 0.11.2, a scanned layer's matmul would run twice if its result is both stacked and used.
+    "xla_gpu_enable_dynamic_slice_fusion": False,
 }
 UNPIPELINED = {"pipelined": "nothing"}
 """Among the numerics of a build, this asks that the second layer be left out."""
@@ -55,6 +57,9 @@ def overlapping() -> dict[str, Any]:
     return options | {
         "xla_gpu_enable_all_gather_combine_by_dim": False,
         "xla_gpu_all_gather_combine_threshold_bytes": 1 << 30,
+        # Near 76% of the device's memory, XLA would make most collectives synchronous, to save a few percent of it.
+        # The search keeps a plan under the cap, so XLA's own limit is put out of reach.
+        "xla_gpu_memory_limit_slop_factor": 1000,
     }
 
 

@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 from meshcut.sharding.mesh import Mesh, SubAxes, block_index, ceil_div, num_shards, prime_factors
 
+KERNEL_S = 2e-6
+"""The time that starting one kernel takes. It is what a larger program costs, beyond its arithmetic."""
 GROUP_BYTES = 320 << 20
 """What NCCL is assumed to allocate on a GPU for each communicator. It is not measured."""
 RESERVED_GROUPS = 4

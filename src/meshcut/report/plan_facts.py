@@ -41,7 +41,7 @@ class PlanFacts:
     @cached_property
     def time_spent(self) -> plan_time.TimeSpent:
         """The predicted step, divided into the model's own flops and the four ways in which time is lost."""
-        return plan_time.time_spent(self.compiled.main)
+        return plan_time.time_spent(self.compiled.main).as_compiled(self.compiled.bundle.replayed)
 
     @cached_property
     def warnings(self) -> list[str]:

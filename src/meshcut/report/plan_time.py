@@ -2,10 +2,12 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 
+from meshcut.backends.executable import WAITING
 from meshcut.compiler.arithmetic import arithmetic
 from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import PlannedFunction
@@ -36,6 +38,13 @@ class TimeSpent(NamedTuple):
     def utilization(self) -> float:
         """The floor's share of the step. A plan's `predicted_mfu` is lower, since it is against the vendor's peak."""
         return self.useful_s / sum(self) if any(self) else 0.0
+
+    def as_compiled(self, replayed: Mapping[str, float]) -> "TimeSpent":
+        """Returns the same parts, with whatever the replay of XLA's own schedule takes beyond them."""
+        excess_s = max(sum(replayed.values()) - sum(self), 0)
+        waiting_s = sum(seconds for name, seconds in replayed.items() if name.startswith(WAITING))
+        waits_s = min(max(waiting_s - self.waiting_s, 0), excess_s)
+        return self._replace(waiting_s=self.waiting_s + waits_s, memory_s=self.memory_s + excess_s - waits_s)
 
     def describe(self, target: Target, mfu: float | None, tokens_per_device: float | None = None) -> str:
         """Returns the sentences that open every report."""

@@ -12,6 +12,7 @@ from meshcut.support.units import describe_bytes
 
 ROWS = 5
 BAR_WIDTH = 24
+NOTABLY_LONGER = 1.02
 
 
 def speed(plan: PlanFacts) -> list[str]:
@@ -19,7 +20,11 @@ def speed(plan: PlanFacts) -> list[str]:
     bundle, spent = plan.compiled.bundle, plan.time_spent
     tokens = count_tokens(bundle.batch) if "step" in bundle.functions else None
     each = tokens and tokens / bundle.mesh.size
-    return [spent.describe(bundle.target, bundle.predicted_mfu, each), *why_slow(plan.compiled.main, spent)]
+    lines = [spent.describe(bundle.target, bundle.predicted_mfu, each), *why_slow(plan.compiled.main, spent)]
+    if bundle.replayed_step_s > NOTABLY_LONGER * bundle.timeline_step_s:
+        planned = describe_seconds(bundle.timeline_step_s)
+        lines.insert(1, f"That is by the schedule that XLA has compiled. The planner had expected {planned}.")
+    return lines
 
 
 def headline(plan: PlanFacts) -> str:

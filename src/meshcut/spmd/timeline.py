@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshcut.hardware.target import Target
+from meshcut.hardware.target import KERNEL_S, Target
 from meshcut.planner.buffers import FUSED_FRACTION
 from meshcut.planner.cost import transfer_seconds
 from meshcut.planner.exposure import straggling
@@ -45,8 +45,6 @@ from meshcut.spmd.program import (
     TypedTransfer,
 )
 
-KERNEL_S = 2e-6
-"""The time that starting one kernel takes. It is what a larger program costs, beyond its arithmetic."""
 TRAFFIC_S_PER_BYTE = 7e-9
 """The processor time that a byte between machines takes on CPUs, in the kernel and the transport. It was measured."""
 MOST_TAIL_FRACTION = 0.5

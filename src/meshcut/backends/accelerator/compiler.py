@@ -1,32 +1,45 @@
 """Runs an accelerator's compiler in a child process (child_compiler.py), and reads how much memory the result needs."""
 
+import contextlib
 import importlib
+import os
 import re
 import signal
+import tempfile
 from collections.abc import Mapping, Sequence
+from concurrent.futures import wait
 from functools import partial
 from importlib import metadata
+from pathlib import Path
 from types import MappingProxyType
 from typing import Any, NamedTuple
 
 import jax
 import jax.extend.backend
+import msgspec
 import numpy as np
 from jax.experimental import topologies
 from jax.extend.mlir import ir
 from jax.interpreters import mlir
 
-from meshcut.backends.accelerator import topology
-from meshcut.backends.child_compiler import Compiler, CompilerDied
+from meshcut.backends.accelerator import schedule, topology
+from meshcut.backends.child_compiler import STILL_BUSY, Compiler, CompilerDied
 from meshcut.backends.host.compiler import array_bytes
 from meshcut.backends.jax.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
 from meshcut.backends.xla_options import PINNED, XlaOptions, among, overlapped_if_possible
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.hardware.target import Target
 from meshcut.jax_compat import xla_client
+from meshcut.system.threads import in_background
 
 PACKAGES = {"cuda": ("jax-cuda12-plugin", "jax-cuda13-plugin"), "tpu": ("libtpu",)}
 """This maps each platform to the packages that bring its compiler. Any one of them is enough."""
+
+DEADLINE_VARIABLE, DEADLINE_S = "MESHCUT_XLA_SECONDS", 600
+"""How long the compiler may take for one module. The largest published models take a tenth of that."""
+LARGE_MODULE_BYTES = 400_000
+"""For a longer module, a GPU's compiler is stopped once it has assigned the buffers. Generating the kernels would take
+as long again, changes no buffer, and is done anew by a worker. Stopping costs the start of another compiler."""
 
 _ENVIRONMENT = {
     "JAX_PLATFORMS": "cpu",
@@ -61,6 +74,12 @@ class Report(NamedTuple):
     """The options under which the figures hold."""
     overlaps: bool = False
     """Whether those include the ones that pipeline collectives."""
+    replayed: Mapping[str, float] = MappingProxyType({})
+    """The parts of a call's time on a GPU, by the compiled schedule."""
+
+
+class CompilerTooSlow(MeshcutError):
+    """XLA has passed its deadline."""
 
 
 def compiler_version(target: Target) -> str:
@@ -96,20 +115,41 @@ def compile_module(
 
 def _is_rejection(error: Exception) -> bool:
     """Returns whether the program is the cause. A compiler that was killed must not change a run's bits."""
-    return error.status == -signal.SIGABRT if isinstance(error, CompilerDied) else isinstance(error, MeshcutError)
+    if isinstance(error, CompilerDied):
+        return error.status == -signal.SIGABRT
+    return isinstance(error, MeshcutError) and not isinstance(error, CompilerTooSlow)
+
+
+def _deadline_s() -> float:
+    given = os.environ.get(DEADLINE_VARIABLE, str(DEADLINE_S))
+    if not re.fullmatch(r"\d{1,6}(\.\d*)?", given):
+        raise BadInput(f'{DEADLINE_VARIABLE} is "{given}". Set it to a number of seconds below a million.')
+    return float(given)
 
 
 def _compile(
     module: str, target: Target, num_devices: int, with_hlo: bool, environment: Mapping[str, str], options: XlaOptions
 ) -> Report:
     assert target.accelerator
-    reply, _, log = Compiler.acquire(__name__, environment).compile(
-        module.encode(),
-        cluster=topology.topology_arguments(target, num_devices),
-        options=dict(options),
-        num_devices=num_devices,
-        with_hlo=with_hlo,
-    )
+    deadline_s = _deadline_s()
+    stops_early = target.platform == "cuda" and len(module) > LARGE_MODULE_BYTES and not with_hlo
+    with tempfile.TemporaryDirectory(prefix="meshcut-xla-", ignore_cleanup_errors=True) as folder:
+        try:
+            reply, _, log = Compiler.acquire(__name__, environment).compile(
+                module.encode(),
+                deadline_s=deadline_s,
+                target=msgspec.to_builtins(target),
+                options=dict(options),
+                num_devices=num_devices,
+                with_hlo=with_hlo,
+                dump=folder if stops_early and not any(name.startswith("xla_dump") for name in options) else None,
+            )
+        except TimeoutError:
+            raise CompilerTooSlow(
+                f"The compiler for {target.accelerator.name} has not finished after {deadline_s:g} s, so the plan's "
+                f"memory is not certified. Its module has {len(module.splitlines()):,} lines.\n"
+                f"Write long Python loops as scans, or allow more seconds with {DEADLINE_VARIABLE}."
+            ) from None
     if "error" not in reply:
         return Report(**reply, log=log, options=options)
     if found := _OUT_OF_MEMORY.search(reply["error"]):
@@ -155,12 +195,42 @@ def described_devices(cluster: dict[str, Any], count: int) -> list[Any]:
 
 
 def compile_in_child(
-    text: bytes, cluster: dict[str, Any], options: dict[str, Any], num_devices: int, with_hlo: bool
+    text: bytes, target: dict[str, Any], options: dict[str, Any], num_devices: int, with_hlo: bool, dump: str | None
 ) -> tuple[dict[str, Any], bytes]:
-    """Returns the fields of a `Report`, and no code."""
-    devices = described_devices(cluster, num_devices)
+    """Returns the fields of a `Report`, and no code. With a folder to `dump` in, it answers as early as it can."""
+    described = msgspec.convert(target, Target)
+    devices = described_devices(topology.topology_arguments(described, num_devices), num_devices)
     prepare_for(text)
-    with mlir.make_ir_context():
-        executable = devices[0].client.compile(ir.Module.parse(text.decode()), *compile_options(devices, options))
-    hlo = executable.hlo_modules()[0].to_string() if with_hlo else ""
-    return {"device_bytes": device_bytes(executable), "hlo": hlo}, b""
+
+    def compile_whole() -> tuple[int, str]:
+        settings = compile_options(devices, options | ({"xla_dump_to": dump} if dump else {}))
+        with mlir.make_ir_context():
+            executable = devices[0].client.compile(ir.Module.parse(text.decode()), *settings)
+        needs_text = with_hlo or described.platform == "cuda"
+        return device_bytes(executable), executable.hlo_modules()[0].to_string() if needs_text else ""
+
+    compiling, early = in_background(compile_whole, "mc-xla"), None
+    while dump and not early and not wait([compiling], 0.05).done:
+        early = _assigned(Path(dump))
+    needed_bytes, hlo = early or compiling.result()
+    replayed = {}
+    with contextlib.suppress(LookupError, ValueError):  # Text that a later XLA spells otherwise must not cost the plan.
+        replayed = schedule.replay(hlo, described, num_devices) if described.platform == "cuda" else {}
+    return {"device_bytes": needed_bytes, "hlo": hlo * with_hlo, "replayed": replayed, STILL_BUSY: bool(early)}, b""
+
+
+def _assigned(dump: Path) -> tuple[int, str] | None:
+    """Returns `device_bytes` and the scheduled program, once XLA has dumped its buffers.
+
+    The dump is no interface of XLA's. So it counts only if its list of buffers adds up to its own total.
+    """
+    endings = "-memory-usage-report", "-buffer-assignment", ""  # They are written from the last to the first.
+    files = [list(dump.glob(f"*after_optimizations{each}.txt")) for each in endings]
+    if any(len(each) != 1 for each in files):
+        return None
+    report, assignment, hlo = (each[0].read_text() for each in files)
+    buffers = re.findall(r"^allocation \d+: (?:0x\w+, )?size (\d+)(.*)", assignment, re.M)
+    totals = re.findall(r"^Total bytes(?: used)?: (\d+) ", report, re.M)
+    if not buffers or sum(int(size) for size, _ in buffers) != sum(map(int, totals)):
+        return None
+    return sum(int(size) for size, kind in buffers if not re.search(", (constant|thread-local)", kind)), hlo

@@ -16,7 +16,7 @@ from jax.extend.mlir import ir
 from jax.sharding import NamedSharding
 
 from meshcut.backends import lowering, mlir
-from meshcut.backends.accelerator import compiler
+from meshcut.backends.accelerator import compiler, schedule
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.memory import idle_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
@@ -73,6 +73,8 @@ class AcceleratorPlatform:
         """Returns a self-contained module, in which closed-over arrays are constants."""
         module = lowering.to_stablehlo(lowering.trace(function, arguments, donated, sharding), self.name)
         lowering.keep_nested_slices_apart(module)
+        if self.name == "cuda":
+            schedule.note_work(module)
         return Lowered(module)
 
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
@@ -99,6 +101,7 @@ class AcceleratorPlatform:
                 machine_sent_bytes=machine_sent_bytes,
                 xla_options=dict(report.options),
                 overlaps=report.overlaps,
+                replayed=dict(report.replayed),
                 groups=groups,
             )
 

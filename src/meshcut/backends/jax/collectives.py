@@ -16,7 +16,7 @@ import numpy as np
 from jax import lax
 
 from meshcut.backends.jax import axes
-from meshcut.backends.jax.primitives import Primitives
+from meshcut.backends.jax.primitives import MOST_UNROLLED_TERMS, Primitives
 from meshcut.ir.graph import is_narrow_float
 from meshcut.sharding import ReduceOp, Sharding, SubAxes, Transfer, block_index, num_shards
 
@@ -90,7 +90,7 @@ def _combine_pieces(primitives: Primitives, pieces: jax.Array, sub_axes: SubAxes
         return _sum_pieces(primitives, pieces, sub_axes)
     terms = primitives.all_to_all(pieces, sub_axes)
     if reduce_op in _ARITHMETIC:
-        return functools.reduce(_ARITHMETIC[reduce_op], widened(terms)).astype(dtype)
+        return _fold(_ARITHMETIC[reduce_op], widened(terms)).astype(dtype)
     return _combine_bits(terms, _BITWISE[reduce_op])
 
 
@@ -112,6 +112,14 @@ def _combine_bits(terms: jax.Array, combine: Callable[[jax.Array, jax.Array], ja
         return lax.complex(_combine_bits(terms.real, combine), _combine_bits(terms.imag, combine))
     if jnp.issubdtype(terms.dtype, jnp.floating):
         return _combine_bits(terms.view(f"uint{8 * terms.dtype.itemsize}"), combine).view(terms.dtype)
+    return _fold(combine, terms)
+
+
+def _fold(combine: Callable[[jax.Array, jax.Array], jax.Array], terms: jax.Array) -> jax.Array:
+    """Combines a stack's rows. A tall stack is halved first, since XLA takes minutes to fuse a chain of thousands."""
+    while len(terms) > MOST_UNROLLED_TERMS:
+        half = len(terms) // 2
+        terms = jnp.concatenate([combine(terms[:half], terms[half : 2 * half]), terms[2 * half :]])
     return functools.reduce(combine, terms)
 
 

@@ -68,7 +68,7 @@ def sent_bytes(module: ir.Module, mesh: Mesh, over_gloo: bool = False, by_machin
         if not len(op.regions):
             return 0.0
         inner = [in_region(region) for region in op.regions]
-        return _trips(op) * np.sum(inner, 0) if op.name == "stablehlo.while" else np.max(inner, 0)
+        return trips_of(op) * np.sum(inner, 0) if op.name == "stablehlo.while" else np.max(inner, 0)
 
     return round(float(np.max(in_operation(mlir.main(module)))))
 
@@ -98,7 +98,7 @@ def _pairs(permute: ir.Operation) -> np.ndarray:
     return np.array(ir.DenseIntElementsAttr(permute.attributes["source_target_pairs"])).reshape(-1, 2)
 
 
-def _trips(loop: ir.Operation) -> int:
+def trips_of(loop: ir.Operation) -> int:
     """Returns the trips that `emit` wrote in a `while`'s name, or the length of a scan.
 
     A scan's test is `counter < length`, with a counter that starts at a constant.

@@ -11,7 +11,7 @@ from meshcut.compiler.proposals.microbatches import batch_of
 from meshcut.compiler.proposals.rerolling import rerolled_at_any_cost
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
-from meshcut.hardware.target import Target
+from meshcut.hardware.target import KERNEL_S, Target
 from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
 from meshcut.passes import PassDoesNotApply, PipelineStages
@@ -21,7 +21,6 @@ from meshcut.planner.exposure import straggling
 from meshcut.planner.memory_budget import TIE
 from meshcut.rules import rule_for
 from meshcut.sharding.mesh import divisors, num_shards
-from meshcut.spmd.timeline import KERNEL_S
 
 CLOSE_ENOUGH = 1.1
 """Of the schedules that are predicted to be within this factor of the fastest, the one that sends least is taken."""
