@@ -76,6 +76,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 - [The transport](transport.md)
 - [Overlapping transfers with arithmetic](overlap.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [Streams, short queues, and the step on 64 machines](streams.md)
 - [A slow link must only delay steps](slow-links.md)
 - [A flipped bit must not reach a commit](flipped-bits.md)

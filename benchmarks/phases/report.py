@@ -33,7 +33,7 @@ class Run:
             path.parent.name: [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
             for path in folder.rglob("samples.jsonl")
         }
-        lines = {line for path in folder.rglob("events.jsonl.gz") for line in gzip.open(path)}
+        lines = {line for path in folder.rglob("events.jsonl.gz") for line in unzipped(path).splitlines()}
         self.events = sorted(map(json.loads, lines), key=lambda event: event["time"])
         self.began_at = min(notes["launched_at"] for notes in self.notes.values())
         self.machine_of = {event["rank"]: event["host"] for event in self.of("worker_started")}
@@ -44,7 +44,7 @@ class Run:
 
     def _read_spans(self, path: Path) -> list[dict]:
         """Returns the spans on the events' clock, on which the first step is reported as its last worker ends it."""
-        spans = [span for span in json.load(gzip.open(path))["traceEvents"] if span["ph"] == "X"]
+        spans = [span for span in json.loads(unzipped(path))["traceEvents"] if span["ph"] == "X"]
         ended_us = max(span["ts"] + span["dur"] for span in spans if span["name"] == "step 1")
         origin = self.of("step")[0]["time"] - ended_us / 1e6
         for span in spans:
@@ -64,6 +64,10 @@ class Run:
             counts = [sum(sample["cores"][field] for field in fields) for sample in self.samples[machine]]
             totals[state] += np.interp(until, times, counts) - np.interp(since, times, counts)
         return {state: seconds / max(sum(totals.values()), 1e-9) for state, seconds in totals.items()}
+
+
+def unzipped(path: Path) -> bytes:
+    return gzip.decompress(path.read_bytes())
 
 
 def latest_of_each(pairs) -> dict[str, float]:
@@ -99,12 +103,12 @@ def phases(run: Run) -> dict[str, dict[str, float]]:
 def print_phases(run: Run) -> None:
     print("| Phase | Half, s | 90%, s | Last, s | Last machine |", " | ".join(CORE_STATES), "|")
     since = run.began_at
-    for name, ends in phases(run).items():
+    for name, ends in sorted(phases(run).items(), key=lambda phase: np.percentile([*phase[1].values()], 90)):
         half, most, last = np.percentile(list(ends.values()), [50, 90, 100])
         times = " | ".join(f"{at - run.began_at:.2f}" for at in (half, most, last))
         shares = " | ".join(f"{share:.0%}" for share in run.shares(list(run.samples), since, most).values())
         print(f"| {name} | {times} | {max(ends, key=ends.get) if last > half else ''} | {shares} |")
-        since = max(since, most)
+        since = most
 
 
 def print_steps(run: Run) -> None:
