@@ -32,9 +32,24 @@ None of these was built.
 - **That `eval()` only sets flags.** Transformers' can drop a patched `forward`, which would hide it from the comparison. The flags are set directly.
 - **That any cast is harmless.** A float32 base that was loaded in bfloat16 and widened again has other values, and an older test demanded that it be left out. Casts that lose digits are now counted.
 - **That the opened model is the reader's.** It is built in the job's process, so an independent test's patch to `LlamaAttention.__init__` was in both models, and the export passed with a loss of 4.52 for 4.02.
-  `patches.py` now notes the user's code that runs in the loader, and classes that are not their file's. Opening the draft in a fresh process would also see a constant that was set in the library, but costs its imports and a comparison across processes.
+  A watcher then noted the user's code in the loader, and classes that were not their file's. It missed a constant, and [a fresh process](#a-fresh-process) has replaced it.
 - **That the device makes no difference.** A move of an expanded tensor is a copy on the mesh and nothing on the host, so the opened model takes the trained one's devices too.
 - **That a step calls its model.** One that calls `model.forward` hid a patch to that method.
+
+## A fresh process
+
+A job set `ACT2FN["silu"]`, and its folder opened with another activation. No code of the user's ran in the library, so the watcher saw nothing.
+Both processes now open the draft, repeat the step's calls on placeholders, and hash each result together with all the calls behind it (`outcome.py`).
+
+| Option | Why it lost |
+|---|---|
+| Compare the library's globals with a fresh import's | Caches and lazy tables differ in any two processes, so it needs a list of exceptions. |
+| Import the library a second time in the job's process | It misses a constant in PyTorch, and a subclass of the user's keeps the first copy as its base. |
+
+Neither was built. The fresh process spends about ten seconds on imports, so a confirmed hash is cached, and a warm start only opens the draft once more. A patch that changes no result is no longer refused.
+
+The step's calls used to end at the first call of the whole model, and only calls of modules counted. So a temperature in a method such as `score` was missed. The step now runs to its end, without its backward passes,
+and any method of the model's classes that returns a new tensor is a call to compare.
 
 ## What it costs and finds
 
@@ -47,7 +62,7 @@ None of these was built.
 | The same, with LoRA | 92.6 | 10.2 | 20.1 | none |
 | Qwen3's mixture, 235B | 107.1 | 32.8 | 53.9 | 0.37 GB |
 
-These were taken before `patches.py` was added. A resume pays the same, since the library or the base may have changed.
+These were taken before the library itself was checked. A resume pays the same, since the library or the base may have changed.
 
 Of 315 cases of `benchmarks/pytorch/sweep.py` that could be recorded, which include every architecture, 308 were proved. Four were rightly refused, because the sweep changed a router's `top_k` and not its config, which it now does too.
 Youtu's and Funnel's loaders zero a trained row of the embeddings, in eager PyTorch too, so those are rightly refused. Zaya's overwrites an element of a frozen buffer with the value that it already has, and is refused needlessly.

@@ -80,3 +80,8 @@ So some old cases end otherwise. A write to a slice of the data, or to a tensor 
 | Let `torch.cuda.manual_seed` seed the one generator | Two models that `make` draws on the host, around such a call, would be equal. CUDA has a generator of its own once it is set apart. |
 
 PyTorch seeds each process at random, so a seed counts as given if it is below 2^32 or was also queued for CUDA, as `torch.manual_seed` does.
+
+## A reset from the loop
+
+The loop of an open run sees the variables as they were before the first step. So `optimizer.state.clear()` changed nothing that could be compared, and nor did `zero_grad()`, `model.hidden = None` or `counter = 0`.
+A dict that notices `clear` would have ended one case of ten. While a run is open, every place that leads to a leaf which the next step reads now holds a stand-in (`stand_ins.py`). Using, removing or replacing one is refused.

@@ -118,3 +118,11 @@ coordinator could swap such a machine for a spare, and does not.
 Another four machines of 4 cores, "small" on 4x4, alternating (f7c4210; JAX in the one-line style, 5 steps; Meshcut, 9):
 1.52, 1.44 and 1.71 s against 7.78, 7.10 and 8.90, which is **5.1 times as fast, and 4.9 at worst**. The losses agree to six
 digits. JAX was not run again at 512 workers.
+
+## Where a pass ends
+
+A reader that skips bad files ends early after a passing error, and the lane took that for the end of a pass. Comparing the lengths of passes finds it only an epoch later, and never in a run of under two.
+So the lane goes to the same place again, from a bookmark if the stream has a state, and reads on. A stream without one pays a second reading of its first pass, as a resume there would. A pass as long as the last needs none.
+
+A stream with a state is copied for each pass, and `deepcopy` read its `np.memmap` into memory. Sharing every large array would break a permutation that is shuffled in place, and a list of classes would miss views and tensors.
+So an array is shared if its address lies in a mapping of a file (`data/mapped.py`).

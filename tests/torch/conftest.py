@@ -1,3 +1,6 @@
+import contextlib
+from unittest import mock
+
 import pytest
 
 
@@ -13,4 +16,20 @@ def with_seeds_put_back():
     from meshcut.frontend.torch.state.seeds import keeping_seeds
 
     with keeping_seeds():
+        yield
+
+
+@pytest.fixture(autouse=True, scope="session")
+def one_fresh_process_for_all_exports():
+    """Each would take ten seconds to import the libraries."""
+    from meshcut.frontend.torch.exports import elsewhere
+
+    children, start = [], elsewhere.fresh_process
+
+    def shared():
+        if not (children and children[-1].is_alive):
+            children.append(stack.enter_context(start()))
+        return contextlib.nullcontext(children[-1])
+
+    with contextlib.ExitStack() as stack, mock.patch.object(elsewhere, "fresh_process", shared):
         yield

@@ -4,6 +4,7 @@ import functools
 import json
 import re
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ import transformers as hf  # noqa: E402
 from huggingface_hub import PyTorchModelHubMixin  # noqa: E402
 
 import meshcut.torch  # noqa: E402
+from meshcut.frontend.torch.exports import elsewhere  # noqa: E402
 from tests.torch import drawn_exports as drawn  # noqa: E402
 from tests.torch.drawn_exports import IDS, Case, Model, lora, tiny  # noqa: E402
 from tests.torch.eager_loop import relative_error  # noqa: E402
@@ -177,9 +179,37 @@ def test_a_patch_to_the_library_itself_is_found(monkeypatch, patch):
     assert "this job" in job_of(lambda: tiny("llama")).model_folder().difference
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The proof opens the draft in the job's own process.")
-def test_a_constant_that_the_job_sets_in_the_library_is_found(monkeypatch):
-    monkeypatch.setitem(hf.activations.ACT2FN, "silu", torch.nn.Tanh)
+CONSTANTS = {
+    "table": lambda patch: patch.setitem(hf.activations.ACT2FN, "silu", torch.nn.Tanh),
+    "pytorch": lambda patch: patch.setattr(torch.nn.functional, "silu", torch.tanh),
+    "function": lambda patch: patch.setattr(hf.models.llama.modeling_llama, "rotate_half", torch.neg),
+}
+
+
+@pytest.mark.parametrize(
+    ("constant", "kind"), [*((each, "plain") for each in CONSTANTS), ("table", "adapted"), ("table", "subclass")]
+)
+def test_a_constant_that_the_job_sets_in_the_library_is_found(monkeypatch, constant, kind):
+    tiny("llama").save_pretrained("base")
+    load = {"subclass": Squashed.from_pretrained}.get(kind, Model.from_pretrained)
+    CONSTANTS[constant](monkeypatch)
+    job = job_of(lambda: lora(load("base")) if kind == "adapted" else load("base"))
+    assert "this job has made to a library" in job.model_folder().refusal
+
+
+def test_a_readers_own_settings_and_a_patch_that_changes_nothing_are_no_difference(monkeypatch, request):
+    llama, matmul = hf.models.llama.modeling_llama, torch.backends.cuda.matmul
+    monkeypatch.setattr(llama, "rotate_half", lambda x, own=llama.rotate_half: own(x))
+    request.addfinalizer(functools.partial(setattr, matmul, "fp32_precision", matmul.fp32_precision))
+    matmul.fp32_precision = "tf32"
+    assert not job_of(lambda: tiny("llama")).model_folder().refusal
+
+
+def test_a_folder_that_was_confirmed_needs_no_fresh_process_until_the_library_changes(monkeypatch):
+    assert not job_of(lambda: tiny("llama")).model_folder().refusal
+    with mock.patch.object(elsewhere, "fresh_process", None):
+        assert not job_of(lambda: tiny("llama")).model_folder().refusal
+    CONSTANTS["table"](monkeypatch)
     assert job_of(lambda: tiny("llama")).model_folder().refusal
 
 
@@ -190,13 +220,29 @@ class Scoring(hf.LlamaForCausalLM):
         return self.lm_head(self.model(ids).last_hidden_state / self.temperature)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the method's calls of modules are compared.")
-def test_a_change_to_the_arithmetic_of_another_method_is_found():
+def after_a_backward_pass(model):
+    if torch.is_grad_enabled():
+        model(IDS).logits.sum().backward()
+    return model.score(IDS)
+
+
+CALLS = {
+    "after forward": lambda model: model(IDS).logits + model.score(IDS),
+    "after backward": after_a_backward_pass,
+}
+
+
+@pytest.mark.parametrize(
+    ("call", "owner"), [("after forward", None), ("after forward", "class"), *((each, "instance") for each in CALLS)]
+)
+def test_a_change_to_the_arithmetic_of_another_method_is_found(call, owner):
     def model():
-        (made := Scoring(tiny("llama").config)).temperature = 4.0
+        made = Scoring(tiny("llama").config)
+        if owner:
+            (made if owner == "instance" else Scoring).temperature = 4.0
         return made
 
-    assert job_of(model, lambda model: model.score(IDS)).model_folder().refusal
+    assert bool(job_of(model, CALLS[call]).model_folder().refusal) == bool(owner)
 
 
 class Squashed(hf.LlamaForCausalLM):

@@ -1,5 +1,6 @@
 """Whatever changes a step's arithmetic stops the run at that very step, and whatever does not is allowed."""
 
+import collections
 import ctypes
 import functools
 import gc
@@ -221,15 +222,60 @@ def test_a_loop_may_use_a_model_from_outside_make():
     model = stateful_jobs.net()
     optimizer = torch.optim.Adam(model.parameters())
     job = built(make=lambda: (model, optimizer), schedule=lambda x: torch.optim.lr_scheduler.StepLR(x, 2))
-    for number in range(5):
-        assert job.dialect.batch(batch(number), number)
-        model.output, model.saved = model.eval()(batch(number)), optimizer.state_dict()
-        model.train()
+    with job.dialect.opened():
+        for number in range(5):
+            assert job.dialect.batch(batch(number), number)
+            model.output, model.saved = model.eval()(batch(number)), optimizer.state_dict()
+            model.train()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The loop's own optimizer has no state to clear.")
-def test_a_loop_may_not_clear_the_state_of_an_optimizer():
-    assert_refused_in_an_open_loop(lambda _, optimizer: optimizer.state.clear())
+RESETS = {
+    "optimizer": lambda it: it.optimizer.state.clear(),
+    "one parameter": lambda it: it.optimizer.state.pop(it.model.bias, None),
+    "each moment": lambda it: [each["exp_avg"].zero_() for each in it.optimizer.state.values()],
+    "new state": lambda it: setattr(it.optimizer, "state", collections.defaultdict(dict)),
+    "loaded": lambda it: it.optimizer.load_state_dict(it.saved),
+    "gradients": lambda it: it.optimizer.zero_grad(),
+    "zeroed gradients": lambda it: it.model.zero_grad(set_to_none=False),
+    "attribute": lambda it: setattr(it.model, "hidden", None),
+    "counter": lambda it: it.counts.update(steps=0),
+    "cache": lambda it: it.cache.clear(),
+}
+
+
+def with_state_outside_make():
+    it = SimpleNamespace(model=stateful_jobs.net(), counts={"steps": 0}, cache={}, log={})
+    it.optimizer, it.model.hidden = torch.optim.Adam(it.model.parameters()), None
+    it.saved = it.optimizer.state_dict()
+
+    def step(model, optimizer, x):
+        y = model(x).mean() + (0 if model.hidden is None else model.hidden) + it.cache.get("y", 0)
+        (y * 0.9 ** it.counts["steps"]).backward()
+        optimizer.step()
+        model.hidden, it.cache["y"], it.log["y"] = y.detach() / 2, y.detach() / 3, y.detach() / 4
+        it.counts["steps"] += 1
+        return {}
+
+    return it, built(make=lambda: (it.model, it.optimizer), step=step).dialect
+
+
+@pytest.mark.parametrize("name", RESETS)
+def test_a_loop_may_not_clear_the_state_that_the_steps_keep(name):
+    it, dialect = with_state_outside_make()
+    with dialect.opened():
+        dialect.batch(batch(0), 0)
+        with pytest.raises(BadInput, match="outside make"):
+            RESETS[name](it)
+            dialect.batch(batch(1), 1)
+
+
+def test_a_loop_may_clear_a_log_and_has_its_own_objects_back_after_the_run():
+    it, dialect = with_state_outside_make()
+    with dialect.opened():
+        for number in range(3):
+            assert dialect.batch(batch(number), number)
+            it.log.clear()
+    assert not (it.optimizer.state or it.cache or it.counts["steps"]) and it.model.hidden is it.model.bias.grad is None
 
 
 def test_a_pure_job_is_checked_only_at_its_start():

@@ -3,9 +3,12 @@
 A place has a running hash of all that its pass has read. To get back there, a lane tries the stream's own state from a
 little earlier, and reads on. If that gives another hash, it reads the pass from its start. If that does too, the stream
 has changed. A shuffle stays inside a window of records, so no buffer has to be saved.
+
+A stream may hide a passing error by ending early. So a pass has ended only once a second reading ends there too.
 """
 
 import abc
+import contextlib
 import itertools
 import logging
 import time
@@ -81,6 +84,8 @@ class Lane(abc.ABC):
     def __init__(self, track: Track, place: Place) -> None:
         self.track = track
         self._token = object()
+        self._length: int | None = None
+        """The length of the latest pass that is known to be whole."""
         if place.digest is None:
             self._open(place.passes)
             self._skip(place)
@@ -117,10 +122,47 @@ class Lane(abc.ABC):
     def _skip(self, place: Place) -> None:
         """Goes from the start of a pass to a place that has no hash."""
 
-    def _open(self, passes: int, bookmark: Bookmark | None = None) -> None:
+    @abc.abstractmethod
+    def _digests_of(self, record: Any, digest: int) -> list[int]:
+        """Returns the running hash after each of the things in a record that a place counts."""
+
+    def _open_source(self, passes: int, bookmark: Bookmark | None) -> None:
         source, state = self.track.source, zlib.decompress(bookmark.state) if bookmark else None
         source.opened_by = self._token
         self._records, self._save = source.open(self.track.lane, passes, self.track.seed, state)
+
+    def _next_record(self, read: int) -> Any:
+        """Returns the record that follows so many, or `_END` if the pass is known to end there."""
+        record = next(self._records, _END)
+        if record is _END and read != self._length and self.track.source.may_end_early:
+            self._read_again(read)
+            record = next(self._records, _END)
+            if record is _END:
+                self._length = read
+            else:
+                logger.warning(
+                    '"%s" has ended early, after %d records. A second reading goes on.', self.track.name, read
+                )
+        return record
+
+    def _read_again(self, wanted: int) -> None:
+        """Opens the pass anew, and reads up to where it stood."""
+        for bookmark in dict.fromkeys([self._bookmark_before(wanted), None]):
+            read, digest = (bookmark.read, bookmark.digest) if bookmark else (0, 0)
+            with contextlib.suppress(Exception) if bookmark else contextlib.nullcontext():
+                self._open_source(self._passes, bookmark)
+                for record in self._records if read < wanted else ():
+                    digests = self._digests_of(record, digest)
+                    read, digest = read + len(digests), digests[-1]
+                    if read >= wanted:
+                        break
+                    self.track.on_progress(not bookmark)
+                if (read, digest) == (wanted, self._digest):
+                    return
+        raise StreamChanged(self.track.name)
+
+    def _open(self, passes: int, bookmark: Bookmark | None = None) -> None:
+        self._open_source(passes, bookmark)
         self._passes, self._read, self._digest = passes, 0, 0
         self._bookmarks: list[Bookmark] = []
         if bookmark:
@@ -155,11 +197,17 @@ class RecordLane(Lane):
         self._taken, self._tokens = self._read, 0
         self._document: np.ndarray | None = None
 
+    def _digests_of(self, record: Any, digest: int) -> list[int]:
+        return [hash_record(record, digest)]
+
     def _read_window(self, is_behind: bool = False) -> bool:
         """Reads the next window, which without a shuffle is a single record. Returns whether the pass had one."""
-        source, window = self.track.source, []
+        source, window = self.track.source, list[Any]()
         self._save_state()
-        for record in itertools.islice(self._records, source.window if source.is_shuffled else 1):
+        while len(window) < (source.window if source.is_shuffled else 1):
+            record = self._next_record(self._read + len(window))
+            if record is _END:
+                break
             window.append(detached(record))
             self._digest = hash_record(record, self._digest)
             if is_behind or source.is_shuffled:
@@ -242,9 +290,12 @@ class BatchLane(Lane):
         self._left = 0
         """How many rows of that batch have not been given, if the place lies inside it."""
 
+    def _digests_of(self, record: Any, digest: int) -> list[int]:
+        return digests_of_rows(record, digest)
+
     def _read_batch(self) -> bool:
         self._save_state()
-        batch = next(self._records, _END)
+        batch = self._next_record(self._read)
         if batch is _END:
             return False
         self._batch, self._digests = batch, digests_of_rows(batch, self._digest)

@@ -6,7 +6,6 @@ trusted: the lane compares the records that follow it with their hash.
 
 import atexit
 import contextlib
-import copy
 import gc
 import itertools
 import os
@@ -19,6 +18,7 @@ from typing import Any, ClassVar
 import msgspec
 
 from meshcut.data import states
+from meshcut.data.mapped import copy_without_files
 from meshcut.data.records import detached
 from meshcut.data.seeding import Generators
 from meshcut.data.sources import Opened
@@ -87,7 +87,7 @@ def for_pass(dataset: Any, passes: int, seed: int, sets_epoch: bool = True) -> A
 
         return huggingface.for_pass(dataset, passes, seed)
     if hasattr(dataset, "load_state_dict") and not isinstance(dataset, Iterator):
-        dataset = copy.deepcopy(dataset)
+        dataset = copy_without_files(dataset)
     if sets_epoch and hasattr(dataset, "set_epoch"):
         dataset.set_epoch(passes)
     return dataset

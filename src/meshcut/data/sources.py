@@ -188,6 +188,8 @@ class Streamed(Source):
     """Whether it yields whole batches, even in a Feed."""
     has_one_iterator = False
     """Whether opening it may disturb a pass that is still open."""
+    may_end_early = True
+    """Whether nothing but its own iterator says where a pass ends."""
     opened_by: object = None
     """Whatever has opened it last."""
 
@@ -226,6 +228,8 @@ class Streamed(Source):
 
 class Dealt(Streamed):
     """The documents of an indexed source, dealt out to its lanes in turn, since packing has to read them in order."""
+
+    may_end_early = False
 
     def __init__(self, source: Indexed) -> None:
         self.source, self.lanes, self.same_everywhere = source, source.lanes, source.same_everywhere

@@ -4,8 +4,8 @@ It is recorded as `evaluate` is: in eval mode, without gradients, and with whate
 """
 
 from collections import Counter
-from collections.abc import Callable, Hashable
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from typing import Any
 
@@ -72,10 +72,13 @@ class TorchDialect:
         self._wall, self._recordings = wall, list[tuple[Hashable, _Recording]]()
         self._step, self._calls = 0, Counter[int]()
 
-    def opened(self) -> AbstractContextManager[object]:
+    @contextmanager
+    def opened(self) -> Iterator[None]:
         """The caller makes batches too, so it sees the settings that `make` has changed, such as a side for padding."""
         with (wall := self._wall()).as_recorded(), wall.recorded_run.start.variables.shown():
-            return wall.recorded_run.variables.plain_values().shown()
+            settings = wall.recorded_run.variables.plain_values()
+        with settings.shown(), wall.stand_ins.placed():
+            yield
 
     def batch(self, given: Any, step: int) -> dict[str, Any]:
         wall = self._wall()

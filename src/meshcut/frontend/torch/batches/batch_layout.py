@@ -38,12 +38,16 @@ class BatchLayout:
         self._batch = cache(lambda step: _batch_or_none(batches, step))
         self.common = lru_cache(_MOST_REMEMBERED)(self._common)
 
+    def in_first_batch(self, value: Value) -> Array | None:
+        """Returns the elements that a value has for the first batch, if only the batch feeds it."""
+        is_of_batch = all(call in self._leaves for call in calls_behind([value]) if is_input(call))
+        return self._compute(value, self._batch(0) or {}) if is_of_batch else None
+
     def _common(self, value: Value) -> Array | None:
         """Returns a value's elements if only the batch feeds it and the first batches agree on it, and else None."""
-        if not all(call in self._leaves for call in calls_behind([value]) if is_input(call)):
+        if (first := self.in_first_batch(value)) is None:
             return None
-        results = (self._compute(value, batch) for batch in map(self._batch, range(COMPARED_BATCHES)) if batch)
-        first = next(results)
+        results = (self._compute(value, batch) for batch in map(self._batch, range(1, COMPARED_BATCHES)) if batch)
         return first if all(np.array_equal(first, each) for each in results) else None
 
     def _compute(self, value: Value, batch: Mapping[str, Any]) -> Array:

@@ -7,7 +7,8 @@ describe.py     divides a model into the parts that save themselves. Start here
 mending.py      tries drafts of one part until one is proved
 proof.py        compares the config and the tensors of what a draft opens as
 operations.py   compares what the two models compute
-patches.py      finds what the job has changed in the library itself
+elsewhere.py    has a fresh process open the draft too, since the job may have changed the library itself
+outcome.py      hashes what an opened draft computes, for that comparison
 opening.py      writes a draft, and runs the library's loader on it
 pairs.py        pairs the modules and the tensors of two models
 sameness.py     says whether two recorded values are equal

@@ -8,11 +8,12 @@ import torch
 from msgspec.structs import replace
 
 from meshcut.errors import BadInput
+from meshcut.frontend.torch.exports.elsewhere import Claim, confirm
 from meshcut.frontend.torch.exports.folder import state_dict_file
 from meshcut.frontend.torch.exports.mending import Part
 from meshcut.frontend.torch.exports.pairs import tensors_in
 from meshcut.frontend.torch.exports.preprocessing import Preprocessing
-from meshcut.frontend.torch.exports.trained import Trained
+from meshcut.frontend.torch.exports.trained import Differs, Trained
 from meshcut.frontend.torch.recording.program import Program
 from meshcut.frontend.torch.recording.wall import Wall
 from meshcut.job.model_folder import ModelFolder
@@ -30,31 +31,40 @@ def describe_folder(wall: Wall, program: Program, preprocessing: Preprocessing) 
     with wall.as_recorded():
         has_adapter = any(hasattr(each, "peft_config") for each in run.recorder.session.model.modules())
     unproved = UNPROVED.get(set)() if has_adapter else ()  # Finding those may mean reading the weights.
+    claims: list[Claim] = []
     try:
         with wall.as_recorded(), without_garbage_collection(), user_code(_DOING, remedy=""):
             trained = Trained(run, program, ORIGINS.get({}), unproved)
-            folder = _laid_out(trained.model, trained, preprocessing)
+            folder = _laid_out(trained.model, trained, preprocessing, claims)
     except BadInput as error:
         return ModelFolder({}, {}, f"{error}\n{_REMEDY}")
     if lacking := sorted(set(trained.needed.values()) - folder.leaves):
         more = f" and {len(lacking) - 1} more" * (len(lacking) > 1)
         problem = f"The model would be saved without {lacking[0]}{more}, which the run trains or draws at random."
         return ModelFolder({}, {}, f"{problem}\n{_REMEDY}")
+    try:
+        confirm([] if folder.difference else claims, run.recorder.session.code.namespaces)
+    except Differs as error:
+        folder = replace(folder, difference=str(error))
     return replace(folder, is_checked=True)
 
 
-def _laid_out(model: torch.nn.Module, trained: Trained, preprocessing: Preprocessing | None = None) -> ModelFolder:
+def _laid_out(
+    model: torch.nn.Module, trained: Trained, preprocessing: Preprocessing | None, claims: list[Claim]
+) -> ModelFolder:
     """A single Hugging Face model that holds all that is needed gets the folder itself.
 
     Otherwise each has a subfolder, and the other modules' `state_dict` goes to the top. Without `preprocessing`, the
-    model is an adapter's base, and all of it is needed.
+    model is an adapter's base, and all of it is needed. `claims` gains what a fresh process has to confirm.
     """
 
     def of_part(part: Any) -> ModelFolder:
-        described = Part(part, trained, partial(_laid_out, trained=trained))
+        described = Part(part, trained, partial(_laid_out, trained=trained, preprocessing=None, claims=claims))
         if not preprocessing:
             return described.unproved_folder()
-        return preprocessing.files(part, trained.files_of(part)) | described.folder()
+        folder = preprocessing.files(part, trained.files_of(part)) | described.folder()
+        claims.extend(filter(None, [described.claim]))
+        return folder
 
     parts = dict(_savable_parts(model))
     whole = [part for part in parts.values() if preprocessing and trained.needed.keys() <= tensors_in(part)]

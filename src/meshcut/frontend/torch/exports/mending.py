@@ -11,11 +11,11 @@ import torch
 from msgspec.structs import replace
 
 from meshcut.frontend.torch.exports import adapters
+from meshcut.frontend.torch.exports.elsewhere import Claim, claim_of
 from meshcut.frontend.torch.exports.folder import Layout, saved_folder
-from meshcut.frontend.torch.exports.opening import Loader, load_adapted, load_model, open_draft
+from meshcut.frontend.torch.exports.opening import AdaptedLoader, Loader, loader_of, open_draft
 from meshcut.frontend.torch.exports.operations import compare_operations
 from meshcut.frontend.torch.exports.pairs import WRAPPED, Pairing, pytorchs_wrappers, taken_off
-from meshcut.frontend.torch.exports.patches import refuse_replaced_classes, refuse_users_code
 from meshcut.frontend.torch.exports.preprocessing import Published
 from meshcut.frontend.torch.exports.proof import Rounds, compare_configs, compare_tensors, paired_tensors
 from meshcut.frontend.torch.exports.trained import Differs, Trained
@@ -45,6 +45,8 @@ class Part:
 
     def __init__(self, model: Any, trained: Trained, lay_out: Callable[[torch.nn.Module], ModelFolder]) -> None:
         self._model, self._trained, self._lay_out = model, trained, lay_out
+        self.claim: Claim | None = None
+        """What a fresh process has yet to confirm of the folder that was proved."""
         self._wrappers = pytorchs_wrappers(model)
         self._is_adapted = hasattr(model, "peft_config")
         with self._base() as base:
@@ -95,7 +97,7 @@ class Part:
     def _mended(self, draft: _Draft, folder: ModelFolder | None = None) -> ModelFolder:
         """Returns a draft's folder once it is proved. Wrappers are taken off, and a dtype that rounds is widened."""
         folder = folder or self._saved(draft)
-        opened = open_draft(folder, self._loader(draft))
+        opened = open_draft(folder, lambda _: self._loader(draft))
         pairing = Pairing(self._model, opened.model)
         if new := [each for each in pairing.wrappers if each not in self._wrappers]:
             self._wrappers += new
@@ -113,10 +115,8 @@ class Part:
         except Exception as error:  # The folder is then still to be had with --unproved.
             raise Differs.of_error("its weights cannot be compared", error) from error
         try:
-            refuse_replaced_classes(opened.model)
-            if hasattr(type(adapters.base_of(opened.model)), "from_pretrained"):
-                refuse_users_code(opened.model, opened.users_files)
-            compare_operations(self._trained, pairing, equal)
+            uses, way = compare_operations(self._trained, pairing, equal)
+            self.claim = claim_of(self._trained, folder, partial(self._loader, draft), pairing, uses, way)
         except Differs as error:
             raise _OtherOperations(*error.args) from error
         return folder
@@ -125,8 +125,8 @@ class Part:
         """A reader chooses the dtype of a published base, and of any model of Diffusers."""
         dtype = self._widest if draft.is_wide else None if draft.is_whole else self._dtype
         if self._is_adapted:
-            return partial(load_adapted, self._model, published=self._published, source=self._source, dtype=dtype)
-        return partial(load_model, self._model, dtype=dtype)
+            return AdaptedLoader(self._model, self._published, self._source, dtype)
+        return loader_of(self._model, dtype)
 
     def _saved(self, draft: _Draft) -> ModelFolder:
         with taken_off(self._wrappers):
@@ -161,7 +161,7 @@ class Part:
                 fewest_arrays = self._of_model(base, _Draft(True, Layout.REPEATED))
             for dtype in _NARROW:
                 with contextlib.suppress(Differs):  # The model cannot be opened in this dtype at all.
-                    opened = open_draft(fewest_arrays, partial(load_model, base, dtype=dtype))
+                    opened = open_draft(fewest_arrays, lambda _, dtype=dtype: loader_of(base, dtype))  # type: ignore[misc]
                     pairs = paired_tensors(Pairing(base, opened.model))
                     wide = (ours for _, _, ours, x in pairs if x.is_floating_point() and x.itemsize > dtype.itemsize)
                     leaves = {self._trained.names.get(id(each), "") for each in wide} & folder.leaves

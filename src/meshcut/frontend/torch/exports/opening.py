@@ -9,6 +9,7 @@ import os
 import tempfile
 import warnings
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,7 +17,6 @@ import jax
 import torch
 
 from meshcut.frontend.torch.exports.adapters import adapters_of, bare_base, is_from, is_peft_model
-from meshcut.frontend.torch.exports.patches import noting_users_code
 from meshcut.frontend.torch.exports.preprocessing import Published, write_files
 from meshcut.frontend.torch.exports.trained import Differs
 from meshcut.frontend.torch.symbolic.values import Call
@@ -39,25 +39,17 @@ class Opened(NamedTuple):
     """The arrays that it has read from files outside the folder, such as an adapter's base."""
     arrays: dict[Call, FolderArray]
     """The arrays that it has read from the folder."""
-    users_files: set[str]
-    """The user's files whose code it has run."""
 
 
-def open_draft(folder: ModelFolder, load: Loader) -> Opened:
-    """Runs a loader on a folder whose arrays have no data. It raises Differs if the loader fails."""
+def open_draft(folder: ModelFolder, make_loader: Callable[[Replay], Loader]) -> Opened:
+    """Runs a loader on a folder whose arrays have no data. It is made in the recording. Differs says if it fails."""
     with tempfile.TemporaryDirectory(prefix="meshcut-draft-") as directory:
         top = Path(directory).resolve()
         files = _write(folder.placed_at(top), top)
         replay = Replay(jax.eval_shape(jax.random.key, 0))
         try:
-            with (
-                _silence(),
-                jax.core.eval_context(),
-                replay,
-                loading_lazily(replay, (), files) as stored,
-                noting_users_code() as users_files,
-            ):
-                model = load(top)
+            with silence(), jax.core.eval_context(), replay, loading_lazily(replay, (), files) as stored:
+                model = make_loader(replay)(top)
         except Exception as error:
             failure = Differs.of_error("its loader would fail", error)
             raise Differs(str(failure).replace(str(top), "the folder")) from error
@@ -65,7 +57,7 @@ def open_draft(folder: ModelFolder, load: Loader) -> Opened:
         raise Differs(f"its loader would return a {type(model).__name__}")
     arrays = {call: files[each.path].arrays[each.name] for call, each in stored.items() if each.path in files}
     others = {call: each for call, each in stored.items() if call not in arrays}
-    return Opened(model, replay, others, arrays, users_files)
+    return Opened(model, replay, others, arrays)
 
 
 def _write(folder: ModelFolder, top: Path) -> dict[str, DescribedFile]:
@@ -82,7 +74,7 @@ def _write(folder: ModelFolder, top: Path) -> dict[str, DescribedFile]:
 
 
 @contextlib.contextmanager
-def _silence() -> Iterator[None]:
+def silence() -> Iterator[None]:
     """A loader would tell of a folder that the user has never seen."""
     level = logging.root.manager.disable
     logging.disable(logging.CRITICAL)
@@ -93,8 +85,9 @@ def _silence() -> Iterator[None]:
         logging.disable(level)
 
 
-def load_model(like: Any, source: Path | str, dtype: torch.dtype | None = None, **options: Any) -> Any:
-    """Calls `from_pretrained` of a model's class. By default, Transformers takes the dtype from the folder."""
+def loader_of(like: Any, dtype: torch.dtype | None = None) -> "partial[Any]":
+    """Returns the `from_pretrained` of a model's class. By default, Transformers takes the dtype from the folder."""
+    options: dict[str, Any] = {}
     if is_from(like, "transformers"):
         for name in ("attn_implementation", "experts_implementation"):
             if (chosen := _kernels(like.config, name)) is not None:
@@ -102,7 +95,11 @@ def load_model(like: Any, source: Path | str, dtype: torch.dtype | None = None, 
         options |= {"dtype": dtype, "local_files_only": True}
     elif is_from(like, "diffusers"):
         options |= {"torch_dtype": dtype, "local_files_only": True}
-    return type(like).from_pretrained(str(source), **options)
+    return partial(_from_pretrained, type(like), **options)
+
+
+def _from_pretrained(kind: Any, source: Path | str, **options: Any) -> Any:
+    return kind.from_pretrained(str(source), **options)
 
 
 def _kernels(config: Any, name: str) -> Any:
@@ -113,28 +110,33 @@ def _kernels(config: Any, name: str) -> Any:
     return chosen.get("") if len(parts) == 1 else chosen or None
 
 
-def load_adapted(like: Any, top: Path, published: Published | None, source: str, dtype: torch.dtype | None) -> Any:
-    """Opens a folder's adapters on the base that it holds or names. `source` is the base of one that names none.
+class AdaptedLoader:
+    """Opens a folder's adapters on the base that it holds or names. It keeps no part of a model that has a loader."""
 
-    `published` is the place in the hub's cache that the job has loaded its base from, if it has.
-    """
-    config = json.loads((top / ADAPTER_CONFIG).read_text()) if (top / ADAPTER_CONFIG).exists() else {}
-    source = str(top / "base") if (top / "base").is_dir() else config.get("base_model_name_or_path") or source
-    options = {"cache_dir": published.cache} if published and not os.path.isdir(source) else {}
-    (active, _), *others = adapters_of(like).items()
-    if is_from(like, "transformers"):  # It finds the base by itself.
-        return load_model(like, top, dtype, adapter_name=active, **options)
-    with bare_base(like) as base:
-        if hasattr(type(base), "from_pretrained"):
-            options |= {"revision": config["revision"]} if config.get("revision") else {}
-            model = load_model(base, source, dtype, **options)
-        else:  # The user's own code builds it, and loads base/ into it.
-            model = copy.deepcopy(base)
-    if not is_peft_model(like):
-        model.load_lora_adapter(str(top), weight_name=DIFFUSERS_ADAPTER, prefix=None, adapter_name=active)
+    def __init__(self, like: Any, published: Published | None, source: str, dtype: torch.dtype | None) -> None:
+        """`source` is the base of a folder that names none, and `published` its place in the hub's cache, if any."""
+        self._source, self._cache, self._adapters = source, published and published.cache, adapters_of(like)
+        self._finds_base = is_from(like, "transformers")
+        self._wrapper = type(like) if is_peft_model(like) else None
+        # PEFT cannot load AdaLoRA frozen.
+        self._is_trainable = not like.peft_config[next(iter(self._adapters))].is_prompt_learning
+        with bare_base(like) as base:
+            # Without a loader, the user's own code builds the base, and loads base/ into it.
+            self._base = loader_of(base, dtype) if hasattr(type(base), "from_pretrained") else copy.deepcopy(base)
+
+    def __call__(self, top: Path) -> Any:
+        config = json.loads((top / ADAPTER_CONFIG).read_text()) if (top / ADAPTER_CONFIG).exists() else {}
+        source = str(top / "base") if (top / "base").is_dir() else config.get("base_model_name_or_path") or self._source
+        options = {"cache_dir": self._cache} if self._cache and not os.path.isdir(source) else {}
+        (active, _), *others = self._adapters.items()
+        if self._finds_base:
+            return self._base(top, adapter_name=active, **options)
+        options |= {"revision": config["revision"]} if config.get("revision") else {}
+        model: Any = self._base(source, **options) if isinstance(self._base, partial) else self._base
+        if not self._wrapper:
+            model.load_lora_adapter(str(top), weight_name=DIFFUSERS_ADAPTER, prefix=None, adapter_name=active)
+            return model
+        model = self._wrapper.from_pretrained(model, str(top), active, self._is_trainable)
+        for name, folder in others:
+            model.load_adapter(str(top / folder), name, self._is_trainable)
         return model
-    is_trainable = not like.peft_config[active].is_prompt_learning  # PEFT cannot load AdaLoRA frozen.
-    model = type(like).from_pretrained(model, str(top), active, is_trainable)
-    for name, folder in others:
-        model.load_adapter(str(top / folder), name, is_trainable)
-    return model

@@ -200,16 +200,16 @@ def _only_copies(routine: Routine) -> bool:
 @cache
 def _code_of(routine: Routine) -> int:
     """Returns one number for all routines with the same code. An embedding's does not depend on its padding index."""
-    return _CODES.setdefault(_structure(routine.jaxpr), len(_CODES))
+    return _CODES.setdefault(structure_of(routine.jaxpr), len(_CODES))
 
 
 _CODES: dict[Hashable, int] = {}
 
 
-def _structure(thing: Any) -> Hashable:
+def structure_of(thing: Any) -> Hashable:
     """Returns all that matters of a jaxpr, or of a parameter of one of its equations."""
     if isinstance(thing, list | tuple):
-        return tuple(map(_structure, thing))
+        return tuple(map(structure_of, thing))
     if not hasattr(thing, "eqns"):
         return constant_key(thing) if isinstance(thing, np.ndarray) else repr(thing)
     jaxpr = getattr(thing, "jaxpr", thing)
@@ -221,5 +221,5 @@ def _structure(thing: Any) -> Hashable:
             numbers[x] if type(x) is not Literal else (str(x.aval), np.asarray(x.val).tobytes()) for x in given
         )
 
-    equations = tuple((x.primitive, _structure(list(x.params.items())), atoms(x.invars)) for x in jaxpr.eqns)
+    equations = tuple((x.primitive, structure_of(list(x.params.items())), atoms(x.invars)) for x in jaxpr.eqns)
     return equations, atoms(jaxpr.outvars), tuple(map(constant_key, getattr(thing, "consts", ())))

@@ -173,10 +173,11 @@ class RecordedRun:
     def special_at_first(self) -> set[str]:
         """Returns the leaves that the first step overwrites unread, and the counters that Python branches on."""
         guards = Recorded({}, checks={GUARD: self.steady[0].step.checks.get(GUARD, [])})
-        overwritten = self._leaves_read(self.steady[0].step) - self._leaves_read(self._first_unskipped)
-        return overwritten | self._leaves_read(guards)
+        overwritten = self.leaves_read(self.steady[0].step) - self.leaves_read(self._first_unskipped)
+        return overwritten | self.leaves_read(guards)
 
-    def _leaves_read(self, recorded: Recorded) -> set[str]:
+    def leaves_read(self, recorded: Recorded) -> set[str]:
+        """Returns the leaves of the state that a recording's results depend on."""
         calls = set(calls_behind(recorded.values))
         return {key[1] for key, x in self.recorder.inputs.items() if key[0] == "state" and x.call in calls}
 
@@ -189,7 +190,7 @@ class RecordedRun:
 
     def _before_making(self, missing: frozenset[str], steady: Phase) -> Phase:
         """Returns a state from which a step makes the missing leaves, and goes on with all the others."""
-        lazy, saved = missing - self.recorder.made.state.keys(), self._leaves_read(steady.step) - missing
+        lazy, saved = missing - self.recorder.made.state.keys(), self.leaves_read(steady.step) - missing
         fresh = {name: value for name, value in self.recorder.made.state.items() if name in missing}
         moment = steady.moment._replace(latest=Recorded(steady.moment.latest.state | fresh))
         unaffected = self._unaffected_by(missing, steady.step)
@@ -199,7 +200,7 @@ class RecordedRun:
             with contextlib.suppress(BadInput):
                 with self.resumed(state), self.recorder.at(state.moment):
                     recorded = self.recorder.step(steady.batches)
-                read, number = self._leaves_read(recorded), Numbering()
+                read, number = self.leaves_read(recorded), Numbering()
                 is_whole = recorded.state.keys() == steady.step.state.keys() and read >= saved and read.isdisjoint(lazy)
                 if is_whole and all(number(recorded.state[x]) == number(steady.step.state[x]) for x in unaffected):
                     return state

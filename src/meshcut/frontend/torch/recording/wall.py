@@ -26,6 +26,7 @@ from meshcut.frontend.torch.recording.recorded import Phase
 from meshcut.frontend.torch.recording.recorded_run import RecordedRun
 from meshcut.frontend.torch.recording.recorder import SCHEDULED
 from meshcut.frontend.torch.recording.schedule import PROBED_STEPS
+from meshcut.frontend.torch.recording.stand_ins import StandIns
 from meshcut.frontend.torch.recording.tape import TELL_THE_STEP, Tape
 from meshcut.frontend.torch.recording.watch import Watch, state_of_tensor
 from meshcut.frontend.torch.state import changes
@@ -82,7 +83,7 @@ class Wall:
         self._moved = recorded_run.variables.moved_tensors()
         """The real tensors that the step has only moved to its device. The host's code gets those, not the copies."""
         self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
-        self._originals = Originals(recorded_run)
+        self._originals, self.stand_ins = Originals(recorded_run), StandIns(recorded_run)
         with self.as_recorded():
             self._tapes = {phase.batches: self._tapes_of(phase, evaluations) for phase in recorded_run.steady}
             reached = Snapshot(recorded_run.roots())
@@ -108,7 +109,7 @@ class Wall:
     @contextlib.contextmanager
     def as_recorded(self) -> Iterator[None]:
         """Returns a context in which the user's variables are as `make` and the step have left them."""
-        with self._lock:
+        with self._lock, self.stand_ins.lifted():
             self.recorded_run.variables.take_in_assignments()
             with self.recorded_run.variables.shown():
                 yield
@@ -215,7 +216,9 @@ class Wall:
             return
         batches = self.recorded_run.phase_of(step).batches
         with self._lock:
-            self._originals.require_unchanged()
+            self.stand_ins.require_in_place()
+            with self.stand_ins.lifted():
+                self._originals.require_unchanged()
             position = step if scheduled_to is None else scheduled_to
             if self._schedule and self._schedule.position != position:
                 self.scheduled(position, moves=True)
