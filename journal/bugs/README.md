@@ -656,9 +656,11 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A Slurm job held its nodes for ever, on a full disk or with expired keys](slurm_job_waits_for_ever_before_it_starts.md)
 - [`status` of a Slurm job on local disks says that nothing is committed](slurm_status_says_nothing_is_committed.md)
 - [A source that was called inside lazy rows was not placed](source_called_inside_lazy_rows_is_not_placed.md)
+- [A spare was blamed for the machine that it replaced](spare_is_blamed_for_the_machine_that_it_replaced.md)
 - [A stage after a synthetic warm-up skipped its first examples](stage_after_a_synthetic_warm_up_skips_its_first_examples.md)
 - [A standby that started after a change of batch size missed the stop](standby_restarted_after_a_schedules_change_misses_the_stop.md)
 - [A standby that was about to lead abandoned its agents](standby_that_is_about_to_lead_abandons_its_agents.md)
+- [A standby trained on after a stop](standby_trains_on_after_a_stop.md)
 - [A standby that is still starting loses a stop's commit](starting_standby_loses_the_stops_commit.md)
 - [`status` of a fork counts its parent's steps](status_of_a_fork_counts_its_parents_steps.md)
 - [`status` showed a step that was given up](status_shows_a_step_that_was_given_up.md)

@@ -1,6 +1,7 @@
 """Jobs on several hosts, each in a network namespace of its own."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -145,6 +146,19 @@ def test_a_standby_does_not_exit_as_if_done_when_the_leader_is_stopped(tmp_path,
         commands[0].await_event("commit", time.time() + 1)
         commands[int(commands[0].events("leading")[-1]["host"][-1])].process.terminate()
         assert len({command.result(exit_code=143)["committed_step"] for command in commands}) == 1
+
+
+def test_a_stop_for_a_leader_that_has_just_died_ends_the_standby_that_took_over(tmp_path, slowly):
+    with Lab(tmp_path, hosts=2, coordinators=2, job_flags=slowly) as lab:
+        commands = [lab.start(0), lab.start(1)]
+        eventually(lambda: len(commands[0].events("coordinator_started")) == 2)
+        commands[0].await_event("commit", time.time() + 1)
+        host = commands[0].events("leading")[-1]["host"]
+        (started,) = (event for event in commands[0].events("coordinator_started") if event["host"] == host)
+        os.kill(started["pid"], signal.SIGSTOP)  # It is replaced only after the standby has had time to take over.
+        commands[int(host[-1])].process.terminate()
+        committed = {command.result(exit_code=143)["committed_step"] for command in commands}
+        assert committed == {max(event["step"] for event in commands[0].events("step"))}
 
 
 @needs_etcd

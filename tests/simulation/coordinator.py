@@ -95,6 +95,8 @@ class CoordinatorProcess(Process):
         self.feed(wishes)
 
     def kill(self) -> None:
+        if self.alive and self.core.generation:
+            self.world.leader_died_at[self.machine] = self.kernel.now
         super().kill()
         for connection in self.accepted if self.machine.powered else ():
             self.world.network.send(self, connection.agent, connection, None)

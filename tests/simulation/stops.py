@@ -3,6 +3,7 @@
 from dataclasses import replace
 from random import Random
 
+from meshcut.runtime.os.supervisor import LEADERS_WAKE_S
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.stopping import LIMITS_OF_A_STOP
 from meshcut.runtime.protocol.messages import Outcome
@@ -29,6 +30,8 @@ class SignalledWorld(World):
         """The commands that have yet to end, and whether each hands over."""
         self.must_save_all = False
         """Whether the faults are so mild that a stop has no excuse."""
+        self.have_led: set[Machine] = set()
+        """The signalled commands that were the leader's."""
         self._told: set[Process] = set()
         self._seen: dict[Machine, int] = {}
         self.run(0.15)
@@ -42,11 +45,17 @@ class SignalledWorld(World):
     def committed(self) -> int:
         return latest.step if (latest := self.open_log().latest) else 0
 
-    def signal(self, kind: str) -> None:
-        machines = self.machines.values() if kind.endswith("all") else [self.last_leader or self.coordinator_hosts[0]]
+    def signal(self, kind: str, to: Machine | None = None) -> None:
+        one = to or self.last_leader or self.coordinator_hosts[0]
+        machines = self.machines.values() if kind.endswith("all") else [one]
         self.signalled = {machine: kind.startswith("hand") for machine in machines if machine.powered}
+        self.have_led = set(filter(self._is_leaders, self.signalled))
         self.record("signal", {"kind": kind})
         self._supervise()
+
+    def _is_leaders(self, machine: Machine) -> bool:
+        leads = machine.coordinator and machine.coordinator.alive and machine.coordinator.core.generation
+        return bool(leads) or self.kernel.now - self.leader_died_at.get(machine, -LEADERS_WAKE_S) < LEADERS_WAKE_S
 
     def _supervise(self) -> None:
         for machine, hands_over in list(self.signalled.items()):
@@ -58,7 +67,8 @@ class SignalledWorld(World):
                 if process.alive and process not in self._told:
                     self._told.add(process)
                     self._seen[machine] = self.furthest
-                    process.later(0, process.feed, s.Stop(hands_over, self.furthest, process not in self._first))
+                    stop = s.Stop(hands_over, self.furthest, process not in self._first, machine in self.have_led)
+                    process.later(0, process.feed, stop)
         self.operator.later(SUPERVISE_EVERY_S, self._supervise)
 
     def concluded(self, coordinator: CoordinatorProcess, outcome: Outcome) -> None:
@@ -108,7 +118,10 @@ def play_stop(setup: Setup, schedule: list[Fault], seed: int, history: list[dict
             allowed_s = (LIMITS_OF_A_STOP + 1) * setup.stall_limit_s + replay_s
             if nemesis.is_done and world.kernel.now > max(nemesis.all_alive_at, signalled_at) + allowed_s:
                 raise Violation("every wait has a deadline", f"the {kind} is not over after {allowed_s:.0f} s")
-        if world.must_save_all and kind.endswith("all") and world.committed < world.furthest:
+        ends_run = kind.endswith("all") or (kind == "stop" and world.have_led)
+        if world.must_save_all and ends_run:
+            world.run(3 * setup.step_s + 1)  # A standby that trained on would show by now.
+        if world.must_save_all and ends_run and world.committed < world.furthest:
             raise Violation("the debt outlives its leader", f"all have left at step {world.committed}")
     return Report(world.history, world.kernel.now, world.writes, world.oracle.slowest_abort_s, nemesis.struck)
 

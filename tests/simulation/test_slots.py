@@ -214,10 +214,10 @@ def test_no_schedule_with_slots_breaks_a_promise(share):
     assert "slot" in causes
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=Violation)
 def test_a_run_gets_round_a_dead_disk_and_a_machine_that_its_leader_cannot_reach():
-    """Rank 1 goes back and forth between those two machines, although the standby can reach the second."""
-    schedules.play(*slots.draw_slots(493), seed=3)
+    """The spare that takes over from the dead disk must not be blamed for it, and so lose its rank again."""
+    for seed in range(20):
+        schedules.play(*slots.draw_slots(493), seed=seed)
 
 
 BUGS = {

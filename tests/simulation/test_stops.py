@@ -322,23 +322,19 @@ def test_a_standby_finishes_the_stop_of_a_leader_whose_machine_is_lost(after_s):
         assert world.outcome(1).committed_step == last_step(world) <= 7 and not world.outcome(1).unsaved
 
 
-LEAVES_AS_A_STANDBY = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="The replacement finds another leader, and leaves as a standby."
-)
-
-
-@pytest.mark.parametrize("restart_s", [0.3, pytest.param(1.0, marks=LEAVES_AS_A_STANDBY)])
-def test_a_stop_as_the_leaders_coordinator_dies_ends_the_standby_too(restart_s):
+@pytest.mark.parametrize("signal_s", [0.0, 0.7, 3.0])
+@pytest.mark.parametrize("restart_s", [0.3, 1.0, 6.0])
+def test_a_stop_as_the_leaders_coordinator_dies_ends_the_standby_too(restart_s, signal_s):
     setup = Setup(attended=False, latency_s=0.0, step_s=0.1, commit_every=500, last_step=10_000, num_coordinators=2)
     with SignalledWorld(setup) as world:
         reach(world, 20)
-        world.last_leader.coordinator.kill()
-        world.last_leader.start_soon(restart_s)
-        world.signal("stop")
+        leader = world.last_leader
+        leader.coordinator.kill()
+        leader.start_soon(restart_s)
+        world.run(signal_s)
+        world.signal("stop", leader)
         world.run(20)
-        assert world.events("concluded")
-        if len(world.events("concluded")) < 2:
-            pytest.fail(f"the standby has trained on, to step {world.furthest}")
+        assert len(world.events("concluded")) == 2, f"the standby has trained on, to step {world.furthest}"
         assert world.committed == world.furthest
 
 

@@ -197,6 +197,7 @@ class World:
         self.oracle = self.oracle_type(self)
         self.caller: CallerProcess | None = None
         self.last_leader: Machine | None = None
+        self.leader_died_at: dict[Machine, float] = {}
         self.history: list[dict] = []
         self._commit_keys: set[int] = set()
         self.outcomes: list[m.Outcome] = []

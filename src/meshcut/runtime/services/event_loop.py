@@ -99,7 +99,7 @@ class EventLoop:
 
     async def _pass_on(self, stop: StopRequest) -> None:
         await stop.wait()
-        self.feed(Stop(stop.hands_over, stop.reported, stop.is_replacement))
+        self.feed(Stop(stop.hands_over, stop.reported, stop.is_replacement, stop.has_led))
 
 
 async def connections(address: rpc.Address, secret: rpc.Secret, incoming: Any) -> AsyncIterator[rpc.Channel]:

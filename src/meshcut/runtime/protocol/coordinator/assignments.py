@@ -65,7 +65,8 @@ class Assignments:
         leases_s = lease_lengths(lead.now, lead.config, lead.running, self._membership, members)
         for member, lease_s in zip(members, leases_s, strict=True):
             member.answered_up_to = member.status.sent_at
-            answer = self._assignment_for(member, lease_s, common) if common else m.StandingBy()
+            idle = m.StopRun(member.status.generation) if lead.passes_stop_on else m.StandingBy()
+            answer = self._assignment_for(member, lease_s, common) if common else idle
             self._effects.append(s.ToAgent(member.status.agent, answer))
 
     def may_audit(self, member: Member) -> bool:

@@ -57,13 +57,18 @@ class Failures:
             window.stop_soon()
             yield from (EndAfter(window.last_step), Tell.ALL)
 
-    def judge(self, now: float, fault: Fault, step: int, last_step: int) -> Iterator[Decision]:
-        """Records a failure, and decides whether to end the run, back off, save early or avoid a machine."""
+    def judge(self, now: float, fault: Fault, step: int, last_step: int, ran_on: dict[int, str]) -> Iterator[Decision]:
+        """Records a failure, and decides whether to end the run, back off, save early or avoid a machine.
+
+        `ran_on` has each rank's machine in the failed generation. A spare that has taken over since is not to blame.
+        """
         if fault.cause is Cause.MOVE:
             return
         fields = {"step": step, "cause": fault.cause.name.lower(), "reason": fault.reason, "suspect": fault.suspect}
         self._effects.append(s.Record("failure", fields))
         may_wait, is_the_jobs = not self._retries.count(Cause.ERROR), fault.cause in (Cause.ERROR, Cause.DATA)
+        holders = {rank: one.status.machine for one in self._membership.working for rank in one.ranks}
+        has_moved = any(rank == fault.suspect and holders.get(rank, name) != name for rank, name in ran_on.items())
         if fault.cause in (Cause.MEMORY, Cause.RULE):
             # The step is not tried again. Those before it are replayed and committed, unless this was that very replay.
             is_replay = self.overrun is not None and step > last_step
@@ -71,7 +76,7 @@ class Failures:
             yield EndAfter(last_step)
             if is_replay or last_step <= (self._commits.step or 0):
                 yield End(None)
-        elif is_the_jobs and self._membership.demote_newcomer(now, fault.suspect, may_wait):
+        elif is_the_jobs and not has_moved and self._membership.demote_newcomer(now, fault.suspect, may_wait):
             yield Reassign()  # The fault says nothing about the job, so it does not count against the run.
         elif (diagnosis := self._retries.add(now, fault, step)) and not self._membership.has_untried_cure(fault):
             yield End(diagnosis)
@@ -81,5 +86,5 @@ class Failures:
                 self._effects.append(s.Record("waiting", {"reason": fault.reason}))
             if fault.cause is Cause.ERROR or self._retries.count(fault.cause) > 2:
                 self.save_before = step - 1
-            if self._membership.suspect(fault, is_recurring=self._retries.count(fault.cause) > 1):
+            if not has_moved and self._membership.suspect(fault, is_recurring=self._retries.count(fault.cause) > 1):
                 yield Reassign()

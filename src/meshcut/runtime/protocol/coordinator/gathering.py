@@ -73,9 +73,9 @@ class Gathering:
             return
         # By now every surviving worker has reported what it saw, so the root cause of the last failure is known.
         if failure := self._failures.take_unhandled(lead.state, lead.generation):
-            lead.state = None
+            ran_on, lead.state = lead.state.machine_of if lead.state else {}, None
             self._training.interval.failures += failure[0].cause is not Cause.MOVE
-            yield from self._failures.judge(lead.now, *failure, lead.config.last_step)
+            yield from self._failures.judge(lead.now, *failure, lead.config.last_step, ran_on)
             yield ReviewAgain()
             return
         if lead.config.copies and self._membership.may_hold_stale_duplicate(lead.config.timing.silence_s):

@@ -28,6 +28,8 @@ class Order(NamedTuple):
     hands_over: bool
     """Whether only this coordinator is to exit. Otherwise the whole run is."""
     at: float
+    is_the_leaders: bool = False
+    """Whether the signal was meant for the leader. If another leads by now, that one has to carry out a stop."""
 
 
 @dataclass
@@ -58,6 +60,11 @@ class Leadership:
     def is_stopping(self) -> bool:
         """Whether the whole run was told to stop."""
         return self.order is not None and not self.order.hands_over
+
+    @property
+    def passes_stop_on(self) -> bool:
+        """Whether the whole run was told to stop, by way of a coordinator that no longer leads."""
+        return self.is_stopping and not self.generation and bool(self.order and self.order.is_the_leaders)
 
     @property
     def told_at(self) -> float:

@@ -8,13 +8,15 @@ any leader has reported. That step may have been undone by a failure, and is the
                           v                            v                                v
                   leaves, if another leads      ends with the commit       ends, and names the unsaved step
 
-A coordinator that leads already passes straight to COMMITTING, and one that is replaced goes back to SEEKING.
+A coordinator that leads already passes straight to COMMITTING, and one that is replaced goes back to SEEKING. If the
+signal was meant for the leader, a seeker does not leave: it asks the new leader to stop, by way of the agents.
 
 The simulator asserts these invariants (tests/simulation/stops.py):
 
 1. *No silent loss.* A stop that ends with no error and no `Outcome.unsaved` has committed every reported step.
 2. *The debt outlives its leader.* The command and every agent remember the furthest step, and the agents remember a
-   stop. So a successor finishes what a dead leader began, although nobody has sent it a signal.
+   stop. So a successor finishes what a dead leader began, although nobody has sent it a signal, and no standby
+   trains on after a stop that was meant for the leader.
 3. *No needless loss.* While every machine is there or soon back, and the storage works, nothing is left unsaved. But a
    machine that has copies to hand over is held for only a few seconds while no step runs.
 4. *Every wait has a deadline,* so a stop ends. Only a save that is slow and still moves is waited for without one.
@@ -112,7 +114,7 @@ class Stopping:
         lead = self._lead
         lead.reported, self._is_replacement = max(lead.reported, signal.reported), signal.is_replacement
         if not lead.is_stopping:
-            lead.order = Order(signal.hands_over, lead.now)
+            lead.order = Order(signal.hands_over, lead.now, is_the_leaders=signal.has_led or bool(lead.generation))
         if state := lead.running:
             self.begin(state)
         yield Tell.ALL
@@ -245,9 +247,9 @@ class Stopping:
             outcome = Outcome(error=f"Could not commit before {what}: the commit log has failed. {advice}")
             # It is still the last leader that the agents know, so they can end the run for it, standbys included.
             yield Leave(outcome, ends_generation=self._gave_way_in if lead.is_stopping else None)
-        elif self.owed_step <= self._committed or self._led_at > lead.told_at:
+        elif not lead.passes_stop_on and (self.owed_step <= self._committed or self._led_at > lead.told_at):
             yield Leave(Outcome())
-        elif lead.now - lead.told_at >= lead.config.timing.silence_s + ABSENCE_S:
+        elif lead.now - max(lead.told_at, self._led_at) >= lead.config.timing.silence_s + ABSENCE_S:
             # A standby that is cut off from every machine has no reason to think that the run has lost its leader.
             is_orphaned = lead.config.num_coordinators == 1 or self._is_replacement or self._membership.members
             self._has_given_up = bool(is_orphaned) and not self._membership.has_leader

@@ -93,7 +93,7 @@ class Training:
         cursor = commits.batches.cursor_after(start.step)
         start = msgspec.structs.replace(start, disabled_features=commits.batches.disabled_features, cursor=cursor)
         state = GenerationState(generation, start, window, [member.status.agent for member in working], nans)
-        state.rescue = kept
+        state.rescue, state.machine_of = kept, {rank: one.status.machine for one in working for rank in one.ranks}
         state.ends = PlannedEnds(window, state.confirming, min(self.doubts.last_reported(config), last_step))
         state.ends.program_until = last_step if last_step < config.last_step else None
         if commits.log and not commits.is_going_back:

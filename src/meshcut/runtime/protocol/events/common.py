@@ -29,6 +29,8 @@ class Stop(Event, frozen=True):
     """The highest step that the command has seen, which an earlier coordinator may have reported."""
     is_replacement: bool = False
     """Whether this process has taken the place of one that died, and so may be needed before it has found the run."""
+    has_led: bool = False
+    """Whether the command's coordinator led, or had only just died as the leader, when the signal came."""
 
 
 class Record(Effect, frozen=True):

@@ -13,6 +13,7 @@ from meshcut.runtime.protocol.messages.between_machines import (
     Outcome,
     StandingBy,
     Status,
+    StopRun,
 )
 from meshcut.runtime.protocol.messages.common import (
     Confirm,

@@ -271,6 +271,13 @@ class StandingBy(Message, frozen=True):
     """The answer to a Status from a coordinator that does not lead."""
 
 
+class StopRun(Message, frozen=True):
+    """That answer from one whose command was told to stop while it led. Agents forward it to their leader."""
+
+    generation: int
+    """The agent's generation. It dates the request, which must not outlive its command."""
+
+
 class Finish(Message, frozen=True):
     """The leader's announcement that the run is over. Agents forward it to the standby coordinators."""
 
@@ -281,4 +288,4 @@ class Finish(Message, frozen=True):
     """The sender's generation. Agents ignore an older one, so that a replaced leader cannot end the run."""
 
 
-FromCoordinator = Assignment | StandingBy | Finish
+FromCoordinator = Assignment | StandingBy | StopRun | Finish
