@@ -3,7 +3,7 @@
 cmake_minimum_required(VERSION 3.18...3.31)
 project(meshcut LANGUAGES CXX)
 
-set(MESHCUT_MODULES transport cpu_kernels solver progress gloo clock)
+set(MESHCUT_MODULES transport cpu_kernels solver progress gloo clock slots)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

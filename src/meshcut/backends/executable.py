@@ -52,6 +52,11 @@ class Leaf(msgspec.Struct, frozen=True):
         return math.prod(self.block_shape) * np.dtype(self.dtype).itemsize
 
 
+def aligned_bytes(size: int) -> int:
+    """Returns the room that a block takes in a copy of the state, where each begins a line of the processor's cache."""
+    return size + -size % 64
+
+
 def is_reported(name: str, size: int) -> bool:
     """Returns whether a metric of this many elements is sent. An image has been made small enough already."""
     return size <= MAX_METRIC_SIZE or kind_of(name) == IMAGE

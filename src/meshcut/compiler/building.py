@@ -8,7 +8,16 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.effects import TEXT_BYTES
-from meshcut.backends.executable import EFFECTS, Bundle, Executable, Leaf, crowded_bytes, is_evaluation, is_reported
+from meshcut.backends.executable import (
+    EFFECTS,
+    Bundle,
+    Executable,
+    Leaf,
+    aligned_bytes,
+    crowded_bytes,
+    is_evaluation,
+    is_reported,
+)
 from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
@@ -177,7 +186,14 @@ def memory_figures(
 ) -> MemoryBounds:
     """Returns the bounds of a bundle with these functions."""
     bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
-    return bounds._replace(peak_bytes=bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes))
+    window_bytes = min(_slots_content_bytes(executables), LARGEST_PAGE_BYTES)  # It has that much of its slots mapped.
+    peak_bytes = bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes)
+    return bounds._replace(peak_bytes=peak_bytes, process_bytes=bounds.process_bytes + window_bytes)
+
+
+def _slots_content_bytes(executables: Mapping[str, Executable]) -> int:
+    state = executables["init"].outputs if "step" in executables else ()
+    return 2 * sum(aligned_bytes(leaf.block_bytes) for leaf in state)
 
 
 def slot_bytes(executables: Mapping[str, Executable], target: Target, peak_bytes: int, cap_bytes: int | None) -> int:
@@ -187,7 +203,7 @@ def slot_bytes(executables: Mapping[str, Executable], target: Target, peak_bytes
     """
     if "step" not in executables:
         return 0
-    needed_bytes = 2 * sum(leaf.block_bytes for leaf in executables["init"].outputs) + LARGEST_PAGE_BYTES
+    needed_bytes = _slots_content_bytes(executables) + LARGEST_PAGE_BYTES
     return needed_bytes if target.accelerator or cap_bytes is None or peak_bytes + needed_bytes <= cap_bytes else 0
 
 

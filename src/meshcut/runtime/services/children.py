@@ -1,8 +1,9 @@
 """Carries out an agent's effects on its child processes, and turns what they say and suffer into its events."""
 
 import asyncio
+import contextlib
 import functools
-import os
+import mmap
 import signal
 from collections.abc import Callable
 
@@ -109,6 +110,10 @@ class Children:
 
 
 def _free(file: processes.MemoryFile) -> None:
-    """Gives a file's pages back, which takes a while. A paused worker may still have the file open."""
-    os.ftruncate(file.fd, 0)
+    """Gives a file's pages back, which takes a while. A paused worker may still have the file mapped.
+
+    So the file keeps its size. Otherwise that worker would crash as it woke, and never report its abort.
+    """
+    with contextlib.suppress(OSError, ValueError), mmap.mmap(file.fd, 0) as pages:  # It may be empty.
+        pages.madvise(mmap.MADV_REMOVE)
     file.close()

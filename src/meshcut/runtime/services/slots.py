@@ -4,13 +4,13 @@ from meshcut.runtime.config import Program
 
 OTHER_BYTES = 512 << 20
 """What is left for the agent, the batch loader and the standby worker."""
-FILL_BYTES_PER_S = 2e9
+FILL_BYTES_PER_S = 1e10
 FILL_S_PER_LEAF = 1e-5
-"""These two give the first estimate of the time to fill a slot. Measurements then replace it."""
+"""These two give the first estimate of what filling a slot adds to a step. Measurements then replace it."""
 
 
 def expected_fill_s(program: Program, workers: int, room_bytes: int) -> float | None:
-    """Returns about how long a worker takes to fill a slot, or None if the plan or the machine has no room for slots.
+    """Returns about what filling a slot adds to a step, or None if the plan or the machine has no room for slots.
 
     A caller that drives a run repeats its own orders after a fault, and a scratch run commits nothing.
     """

@@ -8,7 +8,6 @@ repeated starts again from the snapshot too.
 
 import contextlib
 import ctypes
-import itertools
 import mmap
 import queue
 import time
@@ -16,7 +15,6 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import xxhash
 from msgspec.structs import replace
 
 from meshcut.commits import Checkpoint, Save, SaveFailed, Schema, Shards
@@ -29,11 +27,11 @@ from meshcut.commits.shards.reuse import ShardWriter
 from meshcut.rpc import Secret
 from meshcut.runtime.history.timeline import Recorder
 from meshcut.runtime.os.disk_watch import WriterWatchdog
-from meshcut.runtime.protocol.messages import Saved, SaveReport
+from meshcut.runtime.protocol.messages import Saved, SaveReport, Slot
+from meshcut.runtime.worker.slots import hash_blocks, offsets_of, read_slot
 from meshcut.system import processes
 from meshcut.system.threads import in_background, start_helper
 
-_ALIGNMENT_BYTES = 64
 _POPULATE_BYTES = 1 << 24
 _MADV_POPULATE_WRITE = 23
 _COPY_THREADS, _COPY_PART_BYTES = 4, 1 << 22
@@ -46,8 +44,7 @@ def _untouched_blocks(schema: Schema) -> list[np.ndarray]:
     `np.zeros` may reuse and clear memory that loading the code has freed. A worker that holds no state would then seem
     larger than it was estimated to be, and refuse to start.
     """
-    sizes = (leaf.block_bytes + -leaf.block_bytes % _ALIGNMENT_BYTES for leaf in schema.leaves)
-    *offsets, total = itertools.accumulate(sizes, initial=0)
+    *offsets, total = offsets_of(leaf.block_bytes for leaf in schema.leaves)
     memory = mmap.mmap(-1, max(total, 1), flags=mmap.MAP_PRIVATE)
     with contextlib.suppress(OSError):  # Not every kernel has huge pages.
         memory.madvise(mmap.MADV_HUGEPAGE)
@@ -62,14 +59,6 @@ def _populate(blocks: Iterable[np.ndarray]) -> None:
         first, stop = block.ctypes.data - block.ctypes.data % mmap.PAGESIZE, block.ctypes.data + block.nbytes
         for start in range(first, stop, _POPULATE_BYTES):  # A long call would hold up other threads' allocations.
             madvise(ctypes.c_void_p(start), ctypes.c_size_t(min(_POPULATE_BYTES, stop - start)), _MADV_POPULATE_WRITE)
-
-
-def hash_blocks(blocks: Iterable[np.ndarray]) -> int:
-    """Returns a hash of all the blocks' bytes."""
-    hashed = xxhash.xxh3_64()
-    for block in blocks:
-        hashed.update(np.ravel(block).view(np.uint8).data)
-    return hashed.intdigest()
 
 
 class Snapshot:
@@ -135,7 +124,8 @@ class Snapshot:
     ) -> None:
         """Copies the state and returns. `on_saved` gets a report, with the two figures, when the write has ended."""
         rank, began_at = writer.rank, time.monotonic()
-        self.keep(state)
+        if not self._is_rescued(rank, save):
+            self.keep(state)
         self._holds, self.in_use, self.expected_hash = (rank, save), True, expected_hash
         pause_s = time.monotonic() - began_at
         report = SaveReport(save.step, {}, None, pause_s, sent_bytes, busiest=(busy_s, rank), least_busy_s=busy_s)
@@ -197,6 +187,16 @@ class Snapshot:
         self.forget()
         self._shards.restore(checkpoint, self._schema, rank, self.blocks, secret)
         self._holds, self._held_hash = (rank, checkpoint.commit.save), hash_blocks(self.blocks)
+
+    def rescue(self, rank: int, save: Save, slot: Slot) -> None:
+        """Fills the blocks from a slot, or raises SlotLost. They then serve for the save that commits its step."""
+        self.forget()
+        read_slot(slot, self.blocks)
+        self._holds = rank, save
+
+    def _is_rescued(self, rank: int, save: Save) -> bool:
+        """Returns whether the blocks have come from a slot for this save, and have yet to be written."""
+        return self.holds(rank, save) and self._held_hash is None
 
     def _work_forever(self) -> None:
         while True:

@@ -14,7 +14,6 @@ from meshcut.rpc import Secret
 from meshcut.runtime.config import Program
 from meshcut.runtime.protocol.messages import Slot
 from meshcut.runtime.worker.agent_link import AgentLink
-from meshcut.runtime.worker.slots import read_slot
 from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.weights.loading import read_block, reopen_weights
 
@@ -52,11 +51,10 @@ class StateLoader:
         finally:
             self._state = []
 
-    def rescue(self, generation: int, slot: Slot) -> list[Block]:
-        """Returns the blocks of a kept step, or raises SlotLost."""
-        with self._reading(generation):
-            self._snapshot.forget()
-            read_slot(slot, self._snapshot.blocks)
+    def rescue(self, save: commits.Save, rank: int, slot: Slot) -> list[Block]:
+        """Returns the blocks of a kept step, which is to be committed as `save`, or raises SlotLost."""
+        with self._reading(save.generation):
+            self._snapshot.rescue(rank, save, slot)
         return [self._device.put(block) for block in self._snapshot.blocks]
 
     def _initialise(self, generation: int, rank: int) -> None:

@@ -37,8 +37,8 @@ from meshcut.runtime.worker.participant import Participant
 from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.reporting import StepReport
 from meshcut.runtime.worker.set_batches import EvaluationGivenUp, SetBatches
-from meshcut.runtime.worker.slots import SlotWriter
-from meshcut.runtime.worker.snapshot import Snapshot, hash_blocks
+from meshcut.runtime.worker.slots import SlotWriter, Stopwatch, hash_blocks
+from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.runtime.worker.state_loader import StateLoader
 from meshcut.system import processes
 
@@ -78,7 +78,7 @@ class Worker(Participant):
         rank, start = join.rank, join.start
         self._shards.owner = start.identity
         if join.slot_file and not self._slots:
-            self._slots = SlotWriter(join.slot_file, sum(block.nbytes for block in self._snapshot.blocks))
+            self._slots = SlotWriter(join.slot_file, self._snapshot.blocks)
         batches = BatchRing(self._batch_file, self._bundle, join.machine_ranks, self._setup.slots).reader(rank)
         sets = BatchRing(self._feed_file, self._bundle, join.machine_ranks, self._setup.slots, is_for_sets=True)
         self._sets = SetBatches(self._agent_link, generation, sets.reader(rank), self._program.set_lengths)
@@ -87,7 +87,7 @@ class Worker(Participant):
             self._connect(generation, join)
         with span("restore", start.step + 1):
             if join.slot:
-                self._state = self._loader.rescue(generation, join.slot)
+                self._state = self._loader.rescue(commits.Save(generation, start.step), rank, join.slot)
             else:
                 self._state = self._loader.load(generation, rank, start.checkpoint)
         nans = NanCounter(self._schema, rank, self._device)
@@ -139,25 +139,30 @@ class Worker(Participant):
         self._first_nans = ()
         if self._program.inspection and step == self._program.last_step:
             self._first_nans = self._inspect(generation, step, batches, self._program.inspection)
-        metrics, nan_changes = self._step(join.rank, step, batches), nans.changes(self._state)
+        metrics = self._step(join.rank, step, batches)
         own_s, network_s = self._clocks()
         spent_s = own_s - own_began_s, network_s - network_began_s
-        self._fill_slot(generation, step)
+        nan_changes = self._scan_state(generation, step, nans)
         self._check_memory(generation, processes.peak_resident_bytes())
         self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
 
-    def _fill_slot(self, generation: int, step: int) -> None:
-        """Copies the state into a slot, if the lease names one. A step that some worker does not report is not kept."""
+    def _scan_state(self, generation: int, step: int, nans: NanCounter) -> m.NanChanges:
+        """Counts NaNs, and fills a slot if the lease names one. A step is kept only if every worker reports that."""
         index = self._agent_link.lease.slot_for(generation, step)
         if index is None or not self._slots:
-            return
+            return nans.changes(self._state)
         try:
             with self._recorder.span("snapshot", step):
-                state_hash, took_s = self._slots.fill(index, map(self._device.view, self._state))
+                self._slots.allocate(index)
+                stopwatch = Stopwatch()
+                filled = self._slots.fill(index, map(self._device.view, self._state))
         except OSError:  # The machine is short of memory, and the run does without.
-            return
-        if self._repeater.state_hash in (None, state_hash):  # Otherwise a bit has changed since the step was checked.
-            self._agent_link.tell(m.SlotFilled(generation, step, index, state_hash, took_s))
+            return nans.changes(self._state)
+        changes = nans.changes(self._state, filled.without_nans)
+        if self._repeater.state_hash in (None, filled.hash):  # Otherwise a bit has changed since the step was checked.
+            added_s = stopwatch.added_s(nans.cpu_s if filled.without_nans else 0.0)
+            self._agent_link.tell(m.SlotFilled(generation, step, index, filled.hash, added_s))
+        return changes
 
     def _keep_state(self, generation: int, join: m.Join, step: int) -> None:
         """Has the snapshot hold the state, which is that of this step."""
