@@ -1,6 +1,8 @@
 """Slots with real processes and files. tests/simulation/test_slots.py has the protocol's cases."""
 
 import functools
+import itertools
+import mmap
 import os
 import signal
 import time
@@ -12,11 +14,11 @@ import pytest
 
 import meshcut
 from meshcut.runtime.protocol.messages import Slot
+from meshcut.runtime.services.children import _free
 from meshcut.runtime.services.slots import OTHER_BYTES, expected_fill_s
-from meshcut.runtime.worker.slots import SlotLost, SlotWriter, read_slot
-from meshcut.runtime.worker.snapshot import hash_blocks
+from meshcut.runtime.worker.slots import SlotLost, SlotWriter, hash_blocks, read_slot
 from meshcut.system.memory import limits_of
-from meshcut.system.processes import MemoryFile
+from meshcut.system.processes import MemoryFile, memory_bytes
 from tests.runtime import job
 from tests.runtime.commands import eventually, train
 
@@ -48,21 +50,28 @@ def build(mesh, hurry):
 
 
 def state(seed: int) -> list[np.ndarray]:
-    values = np.random.default_rng(seed).standard_normal((300, 700))
+    values = np.random.default_rng(seed).standard_normal((600, 701))
     return [values.T, values[0].astype(ml_dtypes.bfloat16), np.array(seed), np.zeros((0, 3)), values[1] > 0]
+
+
+def writer_for(file: MemoryFile, blocks: list[np.ndarray]) -> SlotWriter:
+    writer = SlotWriter(file.path, blocks)
+    for index in (0, 1):
+        writer.allocate(index)
+    return writer
 
 
 @pytest.fixture
 def filled():
     """The two slots of a file, which hold `state(0)` and `state(1)`."""
     file = MemoryFile("slots")
-    writer = SlotWriter(file.path, sum(block.nbytes for block in state(0)))
-    yield [Slot(file.path, index, writer.fill(index, state(index))[0]) for index in (0, 1)]
+    writer = writer_for(file, state(0))
+    yield [Slot(file.path, index, writer.fill(index, state(index)).hash) for index in (0, 1)]
     file.close()
 
 
 def read(slot: Slot) -> list[np.ndarray]:
-    read_slot(slot, blocks := [np.empty(block.shape, block.dtype) for block in state(0)])
+    read_slot(slot, blocks := [np.ndarray(each.shape, each.dtype, mmap.mmap(-1, each.nbytes + 1)) for each in state(0)])
     return blocks
 
 
@@ -79,10 +88,52 @@ def test_a_slot_that_is_torn_stale_short_or_gone_is_refused(filled):
     with open(first.file, "r+b") as file:
         file.seek(1_000_000)
         file.write(b"torn")
-        file.truncate(os.path.getsize(first.file) - 1)
-    for slot, words in [(first, "hash"), (second, "short"), (Slot(f"{first.file}000", 0, 0), "cannot be read")]:
-        with pytest.raises(SlotLost, match=words):
+    with pytest.raises(SlotLost, match="hash"):
+        read(first)
+    os.truncate(first.file, os.path.getsize(first.file) - 1)
+    for slot in (second, Slot(f"{first.file}000", 0, 0)):
+        with pytest.raises(SlotLost, match="cannot be read"):
             read(slot)
+
+
+def test_the_hash_changes_with_any_bit_or_pair_of_signs_and_with_any_order():
+    words = np.random.default_rng(0).integers(0, 1 << 32, 75, dtype=np.uint32)
+    variants = [[words], [words[:-1]], [words[:32], words[32:]], [words, words[:0]], [np.pad(words, (0, 1))]]
+    variants += [[words ^ (np.arange(75) == at) * np.uint32(1 << bit)] for at in range(75) for bit in range(32)]
+    for pair in map(list, itertools.combinations(range(75), 2)):
+        signs, swapped = words.copy(), words.copy()
+        signs[pair] ^= 1 << 31
+        swapped[pair] = words[pair[::-1]]
+        variants += [[signs], [swapped]]
+    assert len(set(map(hash_blocks, variants))) == len(variants)
+
+
+@pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float32, np.float64, ml_dtypes.float8_e4m3fn])
+def test_a_fill_clears_no_block_that_has_a_nan(dtype):
+    edges = [np.inf, -np.inf] * (np.dtype(dtype).itemsize > 1) + [-0.0, ml_dtypes.finfo(dtype).max]
+    clean, unsigned = np.resize(np.array(edges, dtype), 101), np.dtype(f"u{np.dtype(dtype).itemsize}")
+    least_nan = np.array(edges[0] if len(edges) > 2 else edges[1], dtype).view(unsigned) + 1
+    blocks = [clean]
+    for at, bits in itertools.product(range(101), (least_nan, np.iinfo(unsigned).max)):
+        blocks.append(clean.copy())
+        blocks[-1].view(unsigned)[at] = bits
+    file = MemoryFile("slots")
+    assert writer_for(file, blocks).fill(0, blocks).without_nans == ({0} if len(edges) > 2 else set())
+    file.close()
+
+
+def test_slots_add_one_window_to_a_workers_memory_and_a_freed_file_refuses_a_fill():
+    file, blocks = MemoryFile("slots"), [np.ones(5_000_001, np.float32)]
+    before = memory_bytes("RssShmem")
+    writer = writer_for(file, blocks)
+    writer.fill(1, blocks)
+    assert memory_bytes("RssShmem") - before <= 2 << 20
+    kept_open = os.dup(file.fd)
+    _free(file)
+    with pytest.raises(OSError, match="No data"):
+        writer.fill(0, blocks)
+    assert os.fstat(kept_open).st_blocks == 0
+    os.close(kept_open)
 
 
 def test_the_plan_counts_slots_only_where_the_cap_has_room_and_is_the_same_plan_without_them():

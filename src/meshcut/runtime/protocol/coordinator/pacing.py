@@ -37,8 +37,9 @@ MAX_OPEN_QUICK_SAVES = 8
 """The limit for saves that take less time than one window. They are small, and a window may need to hold several."""
 HEALING_PATIENCE_S = 5.0
 """Once commits have waited this long for the copies of earlier ones, saves that lack room are skipped."""
-KEEPING_SHARE = 0.012
-"""Filling slots may take this share of the time of a run that has had no failure."""
+KEEPING_SHARE = 0.014
+"""Filling slots may add this share to the time of a run that has had no failure."""
+MOST_EARNED_KEEPS = 2.0
 KEEPING_OVERHEAD_S = 0.0005
 """What the messages about one kept step cost a machine."""
 RETRY_SAVE_AFTER_S = 2.0
@@ -65,7 +66,7 @@ class CheckpointInterval:
         self._settled_at = now
         self.step_s = 0.0
         self.fill_s: float | None = None
-        """The time that the slowest machine takes to fill its slots, or None if some machine has none."""
+        """What filling a slot adds to a step on the slowest machine, or None if some machine has no slots."""
         self.failures = 0
         self._began_at = now
 
@@ -107,10 +108,7 @@ class CheckpointInterval:
         return max(chosen_s, 1.5 * min(self._busy_s), self.SHORTEST_S)
 
     def steps_between_keeps(self, now: float) -> float:
-        """Returns how many steps pay for one that is kept. Once the run has failed, Young's formula may allow fewer.
-
-        Short steps are kept only once in a window, since the older slot is freed by the grant that follows.
-        """
+        """Returns how many steps pay for one that is kept. Once the run has failed, Young's formula may allow fewer."""
         if self.fill_s is None:
             return math.inf
         cost_s = self.fill_s + KEEPING_OVERHEAD_S
@@ -119,7 +117,12 @@ class CheckpointInterval:
             interval_s = min(interval_s, math.sqrt(2 * cost_s * self._uptimes_s(now)[1]))
         if not self.step_s:
             return 1 if interval_s <= self.SHORTEST_S else math.inf
-        return max(interval_s, 0.0 if self.has_long_steps else TIME_AHEAD_S) / self.step_s
+        return interval_s / self.step_s
+
+    @property
+    def fewest_between_keeps(self) -> float:
+        """Short steps are kept only once in a window, since the older slot is freed by the grant that follows."""
+        return 1 if self.has_long_steps else TIME_AHEAD_S / self.step_s
 
     def is_worth_a_commit(self, steps: int) -> bool:
         """Returns whether to commit this many kept steps, and not run them again. A window of steps runs meanwhile."""
@@ -146,12 +149,20 @@ class Keeps:
     def __init__(self) -> None:
         self.steps: list[int] = []
         self._last = 0
+        self._earned = 1.0
+        """How many more keeps the steps so far have paid for."""
 
-    def grant(self, step: int, every: float, last_save: int, is_saved: bool) -> None:
-        """Decides on a step that is being granted. A save serves as well, unless every step can be kept."""
-        if every <= 1 or (step - max(self._last, last_save) >= every and not is_saved):
+    def grant(self, step: int, every: float, fewest: float, last_save: int) -> None:
+        """Decides on a step that is being granted. One in `every` is kept, and never two within `fewest` steps.
+
+        A save serves as well, so a keep that is due soon after one is put off, unless most steps can be kept.
+        """
+        self._earned = min(self._earned + 1 / every, MOST_EARNED_KEEPS)
+        usual_gap = max(every, fewest)
+        is_clear_of_save = usual_gap <= 2 or step - last_save >= usual_gap / 2
+        if self._earned >= 1 and step - self._last >= max(fewest, every / 2) and is_clear_of_save:
             self.steps.append(step)
-            self._last = step
+            self._last, self._earned = step, self._earned - 1
 
     def decide(self, step: int) -> bool:
         """Takes a step off the list, and returns whether it was there."""
@@ -200,6 +211,8 @@ class StepWindow:
         self._interval = interval
         self._wanted: set[int] = set()
         self._last_save = self.finished
+        self._began_with: int | None = None
+        """The uncommitted step from which the window began, if it did."""
         self._finished_at: float | None = None
         self._save_began_at: dict[int, float] = {}
 
@@ -223,7 +236,7 @@ class StepWindow:
 
     def begin_uncommitted(self, step: int, saves_it: bool, may_go_on: bool = False) -> None:
         """Moves a new window to a step that the run has not committed. Unless it `may_go_on`, steps wait for that."""
-        self.finished = self.run_until = self._last_save = step
+        self.finished = self.run_until = self._last_save = self._began_with = step
         self.saves = [step] if saves_it or step == self.last_step else []
         if not may_go_on:
             self.save_at(step)
@@ -332,7 +345,7 @@ class StepWindow:
                     break
                 self.has_skipped_save = True
             self.repeating.grant(step, self._may_hold_up_repeat(step))
-            self.keeps.grant(step, between_keeps, self._last_save, is_saved=step == self._last_save)
+            self.keeps.grant(step, between_keeps, self._interval.fewest_between_keeps, self._last_save)
             self.run_until = step
         return self.run_until > before
 
@@ -354,6 +367,11 @@ class StepWindow:
         return has_waited and not self._is_irreplaceable(step)
 
     def _is_worth_saving(self, now: float, step: int) -> bool:
-        """Returns whether this step ends nearer to when the next save is due than the step after it would."""
+        """Returns whether this step ends nearer to when the next save is due than the step after it would.
+
+        A new leader has measured no save, and would otherwise ask for one that has to wait for the rescue's.
+        """
+        if self._began_with in self.saves:
+            return False
         since_s = (step - self._last_save + 0.5) * self._interval.step_s
         return self._every is None and since_s >= self._interval.interval_s(now)

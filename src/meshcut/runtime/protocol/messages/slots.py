@@ -52,7 +52,7 @@ class SlotOffer(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a machine tells the leader of its slots."""
 
     fill_s: float | None = None
-    """How long its workers take to fill one, or None if it has no room for any."""
+    """What filling one adds to a step, or None if it has no room for any."""
     ranks: tuple[int, ...] = ()
     steps: tuple[Save, ...] = ()
     """The steps that all those ranks have in slots."""
