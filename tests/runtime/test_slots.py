@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 import meshcut
+from meshcut.runtime import read_events
 from meshcut.runtime.protocol.messages import Slot
 from meshcut.runtime.services.children import _free
 from meshcut.runtime.services.slots import OTHER_BYTES, expected_fill_s
@@ -21,6 +22,7 @@ from meshcut.system.memory import limits_of
 from meshcut.system.processes import MemoryFile, memory_bytes
 from tests.runtime import job
 from tests.runtime.commands import eventually, train
+from tests.runtime.test_open_faults import summing_job
 
 STEPS = 60
 MESH = {"data": 2, "model": 2}
@@ -146,7 +148,7 @@ def test_the_plan_counts_slots_only_where_the_cap_has_room_and_is_the_same_plan_
 
 def test_a_machine_without_room_has_no_slots():
     bundle = Mock(process_bytes=300, slot_bytes=200, state=[Mock(block_bytes=100)])
-    program = Mock(bundle=bundle, caller_port=None, inspection=None)
+    program = Mock(bundle=bundle, inspection=None)
     assert expected_fill_s(program, 4, OTHER_BYTES + 2000) and expected_fill_s(program, 4, OTHER_BYTES + 1999) is None
 
 
@@ -186,3 +188,21 @@ def test_a_killed_worker_and_a_killed_leader_cost_no_more_than_a_step_or_two_and
     with start(tmp_path / "run", *flags, steps=STEPS) as resumed, start(tmp_path / "calm", *flags, steps=STEPS) as calm:
         assert resumed.result()["state_digest"] == calm.result()["state_digest"]
         assert resumed.events("resume")[-1]["step"] == commit["step"]
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("engine", ["native", "jax"])
+def test_a_loop_around_open_goes_on_from_its_last_step_after_a_kill(engine, tmp_path):
+    def events(name: str) -> list[dict]:
+        return [event for event in read_events(tmp_path) if event["event"] == name]
+
+    totals = []
+    with meshcut.open(summing_job(4), run_dir=tmp_path, commit_every=1000, engine=engine) as run:
+        for number in range(12):
+            totals.append(int(run.step(np.full(4, number, np.int32))))
+            time.sleep(0.4)  # The steps are then long enough for each to be kept.
+            if started := {5: "worker_started", 9: "coordinator_started"}.get(number):
+                os.kill(events(started)[-1]["pid"], signal.SIGKILL)
+    assert totals == list(itertools.accumulate(range(11), lambda total, number: 3 * total + 4 * number, initial=0))
+    assert [event["step"] for event in events("step")] == list(range(1, 13))
+    assert [event["step"] for event in events("commit")] == [6, 10, 12]

@@ -122,7 +122,7 @@ class Oracle:
                 raise Violation("fencing", f"entry {index} is not from the leader of generation {self._writer[0]}")
             if isinstance(body := entry.body, Commit) and not self.has_right_shards(body):
                 raise Violation("same bits", f"entry {index} does not name the shards of step {body.step}")
-            if isinstance(body, Commit) and self.rescues:
+            if isinstance(body, Commit) and self.rescues and not self.world.setup.has_caller:
                 self._check_data(body)
             if isinstance(body, Commit):
                 if self._kept and self.reported_step < self._kept[-1].step < body.step:

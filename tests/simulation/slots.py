@@ -58,10 +58,10 @@ DRAWS = (
 )
 
 
-def draw_slots(seed: int) -> tuple[Setup, list[Fault]]:
-    """Like each of `DRAWS` in turn, with slots and rarer commits. Kills and spoiled slots are added to the faults."""
-    draw, random = DRAWS[seed % len(DRAWS)], Random(f"slots {seed}")
-    setup, schedule = draw(seed // len(DRAWS))
+def draw_slots(seed: int, draws: tuple = DRAWS) -> tuple[Setup, list[Fault]]:
+    """Like each of `draws` in turn, with slots and rarer commits. Kills and spoiled slots are added to the faults."""
+    draw, random = draws[seed % len(draws)], Random(f"slots {seed}")
+    setup, schedule = draw(seed // len(draws))
     setup = replace(setup, fill_s=random.choice((0.001, 0.003, 0.02)), commit_every=random.choice((3, 5, 500, None)))
     if draw is stops.draw_stops:
         return setup, schedule
@@ -71,6 +71,16 @@ def draw_slots(seed: int) -> tuple[Setup, list[Fault]]:
         after_s = random.uniform(0, random.choice((0.1, 1, 4 * setup.step_s, 4 * setup.step_s)))
         schedule.insert(random.randint(0, len(schedule)), Fault(kind, victims, 0.0, after_s))
     return replace(setup, last_step=setup.last_step + (0 if setup.periods else 4)), schedule
+
+
+def draw_driven_slots(seed: int) -> tuple[Setup, list[Fault]]:
+    """The same for a run that a caller drives."""
+    return draw_slots(seed, (schedules.draw_driven,))
+
+
+def play_driven_slots_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_driven_slots` draws."""
+    return schedules.play(*draw_driven_slots(seed), seed, history)
 
 
 def play_slots_seed(seed: int, history: list[dict] | None = None) -> Report:

@@ -1,5 +1,7 @@
 """A recovery commits the step that is kept in slots and goes on from there, unless anything speaks against it."""
 
+import itertools
+
 import pytest
 
 from meshcut.runtime.config import ADMISSION
@@ -9,11 +11,13 @@ from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.transitions import Transitions
 from tests.simulation import faults, schedules, slots
+from tests.simulation.caller import Desk
 from tests.simulation.oracle import Violation
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
 from tests.simulation.test_planted_bugs import plant
 from tests.simulation.test_scripted_faults import Scripted
 from tests.simulation.test_stops import reach
+from tests.simulation.world import Setup, World
 
 SEEDS_IN_A_SHARE = 80
 
@@ -212,6 +216,45 @@ def test_no_schedule_with_slots_breaks_a_promise(share):
     for seed in range(share * SEEDS_IN_A_SHARE, (share + 1) * SEEDS_IN_A_SHARE):
         causes |= {event.get("cause") for event in slots.play_slots_seed(seed).history}
     assert "slot" in causes
+
+
+def test_no_schedule_with_slots_and_a_caller_breaks_a_promise():
+    rescues = 0
+    for seed in range(2 * SEEDS_IN_A_SHARE):
+        history = [event for event in slots.play_driven_slots_seed(seed).history if "step" in event]
+        rescues += sum((a["event"], b["event"]) == ("commit", "resume") for a, b in itertools.pairwise(history))
+    assert rescues > SEEDS_IN_A_SHARE
+
+
+@pytest.mark.parametrize("fault", [kill_worker, kill_leader])
+def test_a_caller_gives_no_kept_step_again(fault):
+    with World(Setup(has_caller=True, last_step=30, step_s=1.0, fill_s=0.005, commit_every=500, audit=0)) as world:
+        while len(world.events("step")) - (world.oracle.reported_step + 1) < 2 or len(world.events("step")) < 5:
+            world.run(0.05)
+        world.run(0.1)
+        reached, before = len(world.events("step")), len(world.events("resume"))
+        (world.running_workers()[0] if fault is kill_worker else world.last_leader.coordinator).kill()
+        world.last_leader.start_soon(0.3)
+        world.run(5)
+        assert world.events("resume")[before]["step"] == reached in world.oracle.rescues.values()
+
+
+def test_a_kept_step_whose_results_the_caller_lacks_is_run_again(monkeypatch):
+    send, lost = Desk.send_results, []
+
+    def losing_the_first_of_step_2(desk, order):
+        if (order.step, order.call) == (2, 0) and lost in ([], [order]):
+            lost[:] = [order]
+        else:
+            send(desk, order)
+
+    monkeypatch.setattr(Desk, "send_results", losing_the_first_of_step_2)
+    with World(Setup(has_caller=True, last_step=3, step_s=1.0, fill_s=0.005, commit_every=500)) as world:
+        world.run(15)
+        assert world.last_leader.coordinator.core._training.keeping.kept.save.step == 2
+        world.running_workers()[0].kill()
+        world.run(20)
+    assert world.kernel.stopped and not world.oracle.rescues
 
 
 def test_a_run_gets_round_a_dead_disk_and_a_machine_that_its_leader_cannot_reach():

@@ -5,6 +5,9 @@ It keeps the batches of the steps since the last commit. If step 20 is committed
     generation 4   step 21, step 22, call 7 ...
     generation 5   step 21, step 22, call 7       the program sees only this answer
 
+If slots hold step 22, generation 5 commits that and begins with the call. A lost machine takes its slots with it, so
+the batches are kept all the same.
+
 Requests are answered in order. The arrays in them and in the answers are opaque here.
 """
 
@@ -135,7 +138,9 @@ class Caller:
             actions.append(Reply(None, {}, error))
         if not self._order and standing.generation and self.wishes.program in ("", standing.program):
             actions += self._begin_order(standing)
-        if standing.awaited_step is not None and self.wishes.heard < standing.awaited_step <= self.steps_done:
+        if any(
+            self.wishes.heard < (step or 0) <= self.steps_done for step in (standing.awaited_step, standing.kept_step)
+        ):
             self.wishes = replace(self.wishes, heard=self.steps_done)
         return actions if self.wishes == wished else [self.wishes, *actions]
 

@@ -9,8 +9,8 @@ agents, and the results come straight back. The leader grants an order as it gra
       | <-- Order, results ---- | ------ Status ------> |
       | <-------------------- Standing ---------------- |
 
-An order counts only in its generation. After a failure the caller gives the steps since the last commit again, and then
-whatever it was waiting for. caller.py, agent/orders.py and coordinator/driving.py make the three sides' decisions.
+An order counts only in its generation. After a failure the caller gives any lost steps again, and then whatever it was
+waiting for. caller.py, agent/orders.py and coordinator/driving.py make the three sides' decisions.
 """
 
 import msgspec
@@ -90,6 +90,8 @@ class Standing(Message, frozen=True):
     failed_save: tuple[int, str] | None = None
     """The `Wishes.saves_asked` of a commit that has been given up, and why."""
     is_storage_stuck: bool = False
+    kept_step: int | None = None
+    """The step that is in slots. A recovery commits it only if `Wishes.heard` has reached it."""
 
 
 class OrderArrived(Event, frozen=True):

@@ -12,10 +12,10 @@ FILL_S_PER_LEAF = 1e-5
 def expected_fill_s(program: Program, workers: int, room_bytes: int) -> float | None:
     """Returns about what filling a slot adds to a step, or None if the plan or the machine has no room for slots.
 
-    A caller that drives a run repeats its own orders after a fault, and a scratch run commits nothing.
+    A scratch run commits nothing, and so needs none.
     """
     bundle = program.bundle
-    if not (bundle.slot_bytes and program.uses_slots) or program.caller_port or program.inspection:
+    if not (bundle.slot_bytes and program.uses_slots) or program.inspection:
         return None
     if workers * (bundle.process_bytes + bundle.slot_bytes) + OTHER_BYTES > room_bytes:
         return None

@@ -7,6 +7,7 @@ from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, EndAfter, Tell
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.coordinator.keeping import Keeping
 from meshcut.runtime.protocol.events import Effect
 from meshcut.runtime.protocol.messages import Cause, Fault
 
@@ -14,9 +15,9 @@ from meshcut.runtime.protocol.messages import Cause, Fault
 class Driving:
     """The leader's policy towards its caller. It does nothing in a run that has none."""
 
-    def __init__(self, commits: Commits, effects: list[Effect]) -> None:
+    def __init__(self, commits: Commits, keeping: Keeping, effects: list[Effect]) -> None:
         self.wishes: Wishes | None = None
-        self._commits, self._effects = commits, effects
+        self._commits, self._keeping, self._effects = commits, keeping, effects
         self._reported: Standing | None = None
         self._saves_tried = self._saves_confirmed = 0
         self._doubted: tuple[int, int, str] | None = None
@@ -29,6 +30,7 @@ class Driving:
         """Acts on the wishes. `state` is the generation that is running, if one is."""
         if not (wishes := self.wishes):
             return
+        self._keeping.heard = wishes.heard
         if wishes.last_step < config.last_step:
             yield EndAfter(wishes.last_step)
         restarts = wishes.program not in ("", config.program) and not is_stopping
@@ -87,6 +89,7 @@ class Driving:
             saves_confirmed=self._saves_confirmed,
             failed_save=self._failed_save,
             is_storage_stuck=is_storage_stuck,
+            kept_step=self._keeping.kept.save.step if self._keeping.kept else None,
         )
         if standing != self._reported:
             self._reported = standing

@@ -19,6 +19,8 @@ class Keeping:
         self.kept: Kept | None = None
         self.rescues = 0
         """How many generations have begun from that step."""
+        self.heard = 0
+        """If a caller drives the run, the last step whose results it has. A later one has to be run again."""
         self._membership, self._commits, self._interval = membership, commits, interval
         self.is_news = False
         """Whether the agents have yet to be sent it."""
@@ -83,6 +85,8 @@ class Keeping:
         """Returns whether the run may go on from a step, and gains by that. A slow commit may not pay."""
         config, steps = lead.config, kept.save.step - lead.start_step
         if kept.program != config.program or self._commits.is_going_back or kept.save.step > config.last_step:
+            return False
+        if config.has_caller and kept.save.step > self.heard:
             return False
         if config.keep_every and (kept.save.step - 1) // config.keep_every > lead.start_step // config.keep_every:
             return False  # It would pass over a step that has to be committed.
