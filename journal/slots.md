@@ -52,7 +52,7 @@ A job whose step takes over 80 copies keeps every step. With 1.6 MB a worker and
 Those runs counted the distance to the next keep from the last save, which left up to half of the 1.2% unspent. We then tried earning keeps at a steady rate, and putting one off only when a save has just been made. In the simulator, with that job's times
 and a commit every 19 or 24 steps, a fault then repeats 2.9 or 3.4 steps on average, where it repeated 4.3 or 4.0. That has not been measured on real workers.
 
-**That change is undone, and is kept as [a patch](slots-earned-keeps.patch).** No real run had measured it, and with it the schedule of seed 493 never ends: a rank goes back and forth between a machine with a dead disk and one that the leader cannot reach.
+**That change was undone at first.** No real run had measured it, and with it the schedule of seed 493 never ends: a rank goes back and forth between a machine with a dead disk and one that the leader cannot reach.
 Undoing it only changes that seed's timing, and is no fix. The same faults still do that under 18 of 150 other seeds of the simulated world, and under none with no slots and no spoiled ones. The cause was [blame that fell on a spare](bugs/spare_is_blamed_for_the_machine_that_it_replaced.md).
 
 ## What it costs

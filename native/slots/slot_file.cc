@@ -45,6 +45,8 @@ void SlotFile::allocate(size_t offset, size_t bytes) {
       madvise(start_ + at, size, MADV_DONTNEED);
     }
     if (const int code = posix_fallocate(fd_, at, size)) fail(code);
+    // A kernel that gives all such files huge pages has rounded the end up to one, which the plan does not count.
+    if (size < kWindowBytes) fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, bytes_, kWindowBytes - size);
     allocated_bytes_ = 512 * status().st_blocks;
   }
 }

@@ -37,8 +37,10 @@ from meshcut.support.watchers import announce_build
 
 logger = logging.getLogger(__name__)
 
-LARGEST_PAGE_BYTES = 2 << 20
-"""A file in memory is rounded up to whole pages, which may be huge ones."""
+LARGEST_PAGE_BYTES = 64 << 10
+"""A file in memory is rounded up to whole pages."""
+SLOT_WINDOW_BYTES = 2 << 20
+"""How much of its slots a worker has resident at a time (native/slots/slot_file.h)."""
 
 BATCHES_AHEAD = 2
 """How many batches a worker may hold besides the one that it is using."""
@@ -186,7 +188,7 @@ def memory_figures(
 ) -> MemoryBounds:
     """Returns the bounds of a bundle with these functions."""
     bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
-    window_bytes = min(_slots_content_bytes(executables), LARGEST_PAGE_BYTES)  # It has that much of its slots mapped.
+    window_bytes = min(_slots_content_bytes(executables), SLOT_WINDOW_BYTES)
     peak_bytes = bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes)
     return bounds._replace(peak_bytes=peak_bytes, process_bytes=bounds.process_bytes + window_bytes)
 
