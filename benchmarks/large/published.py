@@ -5,6 +5,9 @@
 `MODELS` has each one's devices and batch. `--set layers=4`, `batch=` and `length=` make one smaller. The step is the
 usual one: float32 weights, autocast to bfloat16, clipping and AdamW. Nothing is annotated. `float8=tensorwise` or
 `float8=rowwise` converts the linear layers with torchao, which must then be installed.
+
+Autocast leaves Transformers' experts in float32. So the mixtures cast their weights to bfloat16 as the step begins,
+as FSDP's mixed precision does. `cast=yes` or `cast=no` chooses that for any model.
 """
 
 from dataclasses import dataclass, field
@@ -108,13 +111,19 @@ def video_loss(model, batch):
     return torch.nn.functional.mse_loss(velocity.float(), noise - batch["latents"])
 
 
-def build(mesh, name="llama-8b", layers=None, batch=None, length=None, float8=None):
+def build(mesh, name="llama-8b", layers=None, batch=None, length=None, float8=None, cast=None):
     import torch
 
     import meshcut.torch
 
     case, layers = MODELS[name], layers and int(layers)
     rows, length, recipe = int(batch or case.batch), int(length or case.length), float8 or case.float8
+
+    casts = cast == "yes" if cast else case.kind == "mixture"
+
+    def narrowed(model):
+        weights = {name: each.bfloat16() for name, each in model.named_parameters()}
+        return lambda *args, **kwargs: torch.func.functional_call(model, weights, args, kwargs)
 
     def make():
         model = language_model(case.config, layers) if case.config else video_model(layers)
@@ -127,7 +136,7 @@ def build(mesh, name="llama-8b", layers=None, batch=None, length=None, float8=No
 
     def step(model, optimizer, batch):
         with torch.autocast("cuda", torch.bfloat16):
-            loss = (text_loss if case.config else video_loss)(model, batch)
+            loss = (text_loss if case.config else video_loss)(narrowed(model) if casts else model, batch)
         loss.backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()

@@ -40,7 +40,7 @@ def arithmetic(function: PlannedFunction) -> Arithmetic:
     rerolls = len(list(takewhile(lambda each: isinstance(each, first), function.rewrites)))
     written = (*function.earlier_graphs, function.problem.graph)[rerolls] if rerolls else function.function.graph
 
-    lines = _seconds_by_line(written, target, {})
+    lines = seconds_by_line(written, target, {})
     for each in find_recomputations(written) if any(isinstance(op, Barrier) for op in written.walk()) else []:
         lines[str(each.repeat.op.source)] -= _seconds(each.repeat.op, each.work, target) * each.copies * each.trips
     once_s = sum(lines.values())
@@ -48,7 +48,7 @@ def arithmetic(function: PlannedFunction) -> Arithmetic:
     for source, seconds in needed:
         lines[str(source)] -= seconds
 
-    planned_s = sum(_seconds_by_line(function.problem.graph, target, {}).values()) / devices
+    planned_s = sum(seconds_by_line(function.problem.graph, target, {}).values()) / devices
     planned_s = min(planned_s, timeline.busy_s(Lane.ARITHMETIC))
     useful_s = min(sum(seconds for _, seconds in needed) / devices, planned_s)
     once_s = min(max(once_s / devices, useful_s), planned_s)
@@ -60,12 +60,12 @@ def _seconds(op: Op, work: Work, target: Target) -> float:
     return target.seconds(work) * (HEADROOM if op.name in ROUTED else 1)
 
 
-def _seconds_by_line(region: Region, target: Target, known: dict[Hashable, float]) -> defaultdict[str, float]:
+def seconds_by_line(region: Region, target: Target, known: dict[Hashable, float]) -> defaultdict[str, float]:
     """Returns the time that one device would take for all of it. As on the timeline, the costliest branch counts."""
     lines = defaultdict[str, float](float)
     for op in region.ops:
         if op.primitive is None:
-            inner = [_seconds_by_line(each, target, known) for each in op.regions]
+            inner = [seconds_by_line(each, target, known) for each in op.regions]
             counted = [max(inner, key=lambda branch: sum(branch.values()))] if isinstance(op, Cond) else inner
             for line, seconds in (item for each in counted for item in each.items()):
                 lines[line] += trips_of(op) * seconds

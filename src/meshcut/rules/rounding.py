@@ -63,6 +63,7 @@ _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "s
 """These choose pivots, signs or an order for their vectors."""
 _POOL_GRADIENTS = {"select_and_gather_add": 1, "select_and_scatter_add": 1, "select_and_scatter": 0}
 """The position of the operand whose extremes each of these finds."""
+_INEXACT: dict[type, bool] = {}
 _FINE_MANTISSA_BITS = 7
 """A step of a float with fewer bits than bfloat16 is so coarse that rounding to it counts as a decision."""
 
@@ -74,7 +75,13 @@ def name_of(op: Op) -> str:
 
 def is_float(value: Any) -> bool:
     """Returns whether the elements of a value are floats or complex numbers."""
-    return _is_inexact(value.dtype)
+    dtype = value.dtype
+    try:
+        return _INEXACT[type(dtype)]  # A dtype takes several times as long to hash as its class.
+    except KeyError:
+        is_inexact = bool(jax.dtypes.issubdtype(dtype, np.inexact))
+        _INEXACT.update({type(dtype): is_inexact} if isinstance(dtype, np.dtype) else {})
+        return is_inexact
 
 
 def arithmetic_of(op: Op) -> Arithmetic:
@@ -262,8 +269,3 @@ def _drops_bits(cast: Op) -> bool:
 @cache
 def _mantissa_bits_of(dtype: Any) -> int:
     return int(jax.dtypes.finfo(dtype).nmant)
-
-
-@cache
-def _is_inexact(dtype: Any) -> bool:
-    return jax.dtypes.issubdtype(dtype, np.inexact)

@@ -20,14 +20,21 @@ from meshcut.passes.remat.groups import best_group, find_stacks
 from meshcut.passes.remat.scans import find_scan_pairs
 from meshcut.passes.remat.segments import choose_segments
 
+MINOR = 1 / 4
+"""Beside recomputing in scans, a way that saves less than this fraction of that is a minor one."""
+
 
 def propose_remat(variant: Variant, budget_bytes: float) -> Iterator[Variant]:
     """Yields variants that recompute in loops over layers, in branches, in straight-line code, or in two levels.
 
     Each recomputes all that it can. `propose_keeping_activations` then undoes as much of that as the budget allows.
     """
-    for propose in (_in_scans, in_branches, _in_segments, _in_groups):
-        yield from propose(variant)
+    yield from (in_scans := list(_in_scans(variant)))
+    yield from in_branches(variant)
+    # In a large graph a variant is costly, and the few layers outside the scans can still follow in the next move.
+    saved_bytes = max((variant.least_bytes - each.least_bytes for each in in_scans), default=0) * variant.mesh.size
+    yield from _in_segments(variant, MINOR * saved_bytes if variant.is_large else 0)
+    yield from _in_groups(variant)
 
 
 def recomputation_instead(plan: Candidate) -> tuple[list[str], float] | None:
@@ -76,11 +83,11 @@ def _in_scans(variant: Variant) -> Iterator[Variant]:
             yield recomputing
 
 
-def _in_segments(variant: Variant) -> Iterator[Variant]:
+def _in_segments(variant: Variant, least_bytes: float) -> Iterator[Variant]:
     done = {each.region for each in variant.rewrites if isinstance(each, RematerializeSegments)}
     found = {n: choose_segments(region) for n, region in enumerate(variant.graph.walk_regions()) if n not in done}
     best = max(found, key=lambda region: found[region].saved_bytes, default=None)
-    if best is not None and found[best].saved_bytes > _least_bytes(variant):
+    if best is not None and found[best].saved_bytes > max(_least_bytes(variant), least_bytes):
         yield from filter(None, [variant.attempt(RematerializeSegments(best, found[best].segments))])
 
 

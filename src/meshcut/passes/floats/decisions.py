@@ -44,6 +44,7 @@ HARMLESS_FACTOR = 16
 """The most by which a cancellation may be multiplied before its last bits count as a decision."""
 _NEUTRAL = {"add": 0.0, "sub": 0.0, "mul": 1.0}
 """The basic operations, each with the operand that makes it exact."""
+_IEEE = np.dtype(np.float32), np.dtype(np.float64)
 
 
 class Conflict(NamedTuple):
@@ -225,11 +226,10 @@ class Decisions(FloatFlow):
             if isinstance(op, Value):
                 inexact.update([] if inexact.isdisjoint(self.links[op]) else [op])
                 continue
-            operands = [value for value in op.operands if self.scalar(value) != _NEUTRAL.get(name_of(op), np.nan)]
-            reads_inexact = not inexact.isdisjoint(op.operands)
+            neutral, reads_inexact = _NEUTRAL.get(name_of(op)), not inexact.isdisjoint(op.operands)
             for result in filter(is_float, op.results):
-                is_basic = name_of(op) in _NEUTRAL and result.dtype in (np.float32, np.float64)
-                if is_basic and (len(operands) < 2 or not reads_inexact):
+                is_basic = neutral is not None and result.dtype in _IEEE
+                if is_basic and (not reads_inexact or sum(self.scalar(each) != neutral for each in op.operands) < 2):
                     found.add(result)
                 if self.is_rounded(result) or (reads_inexact and result not in self.whole):
                     inexact.add(result)

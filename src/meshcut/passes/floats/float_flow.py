@@ -62,12 +62,14 @@ class FloatFlow:
         self.steps: list[Op | Value] = []
         """The keys of `nests` and `links`, each after all that it reads, so that no analysis needs recursion."""
         self._add_region(graph, ())
-        self._cancellations: dict[Value, Cancellation | None] = {}
+        self._cancellations: dict[Value, Cancellation] = {}
         for step in self.steps:
             if isinstance(step, Value):
-                self._cancellations[step] = _merged(list(map(self.cancellation_in, self.links[step])))
+                found, values = _merged(list(map(self._cancellations.get, self.links[step]))), [step]
             else:
-                self._cancellations.update(dict.fromkeys(filter(is_float, step.results), self._cancellation_by(step)))
+                found, values = self._cancellation_by(step), step.results
+            if found:
+                self._cancellations.update(dict.fromkeys(filter(is_float, values), found))
 
     def _add_region(self, region: Region, nest: Nest) -> None:
         for op in region.ops:
@@ -96,9 +98,12 @@ class FloatFlow:
 
     def is_rounded(self, value: Value) -> bool:
         """Returns whether the operation that defines a value may round it."""
-        op = self.producers.get(value)
-        is_computed = op is not None and arithmetic_of(op) is not Arithmetic.EXACT
-        return is_computed and is_float(value) and value not in self.whole
+        return value in self._rounded
+
+    @cached_property
+    def _rounded(self) -> set[Value]:
+        computing = (op for op in self.nests if arithmetic_of(op) is not Arithmetic.EXACT)
+        return {value for op in computing for value in op.results if is_float(value)} - self.whole
 
     def passes_elements(self, op: Op) -> bool:
         """Returns whether an element of an operation's result may be made from a single element of each operand."""
@@ -151,8 +156,10 @@ class FloatFlow:
         if name in ("sub", "div") and self._meet(op, self._selects):
             met = Cancellation(frozenset([op]), is_zero=name == "sub", fills_rows=self._meet(op, self._moves))
             return _merged([met, *map(self.cancellation_in, op.operands)])
-        if not (known := _merged(list(map(self.cancellation_in, op.operands)))):
+        if self._cancellations.keys().isdisjoint(op.operands):
             return None
+        known = _merged(list(map(self.cancellation_in, op.operands)))
+        assert known
         kept = _merged(list(map(self.cancellation_in, zeros_kept_from(op))))
         if kept and kept.is_zero and (kept.fills_rows or self.passes_elements(op)):
             return kept

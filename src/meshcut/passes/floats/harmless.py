@@ -95,7 +95,7 @@ class Harmless:
         largest: dict[Value, int] = {}
 
         def size_behind(value: Value) -> int:
-            return largest.get(value, value.type.size)
+            return largest[value] if value in largest else value.type.size
 
         for op in self.flow.steps:
             if isinstance(op, Value):
@@ -104,7 +104,8 @@ class Harmless:
             arrays = [value for value in op.operands if is_float(value) and value not in self.flow.whole]
             sizes = [op.operands[0].type.size] if multiplies_matrices(op) else list(map(size_behind, arrays))
             sizes = [] if self._sizes_by_tile and name_of(op) in ("dynamic_slice", "read_row") else sizes
-            largest.update((result, max([result.type.size, *sizes])) for result in op.results)
+            behind = max(sizes, default=0)
+            largest.update((result, max(result.type.size, behind)) for result in op.results)
         results = self.flow.producers
         return {each for each in results if each.rank <= 1 or each.type.size <= SMALL_FRACTION * largest[each]}
 

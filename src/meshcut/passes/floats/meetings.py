@@ -109,7 +109,11 @@ class _Meetings:
             if isinstance(op, Value):
                 self._follow_link(op)
                 continue
-            operands = [self._reach(value) for value in dict.fromkeys(op.operands)]
+            # Most of a graph reads no copy, and the rows of a stack read the same few.
+            operands = list(dict.fromkeys(each for each in map(self._reach, op.operands) if each.members))
+            if not operands and self._guards.keys().isdisjoint(op.operands):
+                self._reaches.update((result, self._own(result)) for result in op.results if result in self._bits)
+                continue
             passed, guard = self._passed_on(op, operands), self._guard_after(op)
             if (clash := self._clash(op, operands)) & self._varying_bits:
                 yield Meeting(op, *self._nearest_copies(clash, reduce(or_, operands).members))
@@ -118,7 +122,7 @@ class _Meetings:
                 yield meeting
                 passed = guard = _NOTHING
             self._reaches.update((result, passed | self._own(result)) for result in op.results if is_float(result))
-            self._guards.update(dict.fromkeys(op.results, guard))
+            self._guards.update(dict.fromkeys(op.results if guard.members else (), guard))
 
     def _stale_guard(self, op: Op) -> Meeting | None:
         """`sqrt(where(d > 0, d, 1))` is safe only if the comparison and the root read the same copy of `d`."""
@@ -171,7 +175,8 @@ class _Meetings:
         updates = flow.sources_of([flow.updates[name]] if name in flow.updates else [])
         parts = [*map(self._reach, sources), *(self._own(each, shift=len(self._values)) for each in updates)]
         self._reaches[name] = reduce(or_, parts)
-        self._guards[name] = reduce(or_, map(self._guard, [*sources, flow.indices.get(name, name)]))
+        guard = reduce(or_, map(self._guard, [*sources, flow.indices.get(name, name)]))
+        self._guards.update({name: guard} if guard.members else {})
 
     def _passed_on(self, op: Op, operands: list[_Copies]) -> _Copies:
         """Returns the copies that an operation's results still depend on, once the exceptions are taken out."""
