@@ -17,7 +17,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 from meshcut.backends.native import determinism
-from meshcut.compiler import Options, PlanDoesNotApply, cache, choose_mesh, compile_job, compile_to_run
+from meshcut.compiler import Options, PlanDoesNotApply, cache, compile_job, compile_to_run, job_on_best_mesh
 from meshcut.compiler.dump import dump_stages
 from meshcut.compiler.frontier import Frontier, best_candidate
 from meshcut.compiler.mesh_search import MeshSearch
@@ -227,9 +227,9 @@ def test_the_mesh_is_chosen_from_the_axes_that_rules_name(tmp_path):
         "    return meshcut.Job(mesh, init, batch, step, *tables)\n"
     )
     spec = JobSpec(str(tmp_path / "wide.py"))
-    assert choose_mesh(spec, 24) == {"rows": 1, "columns": 24}
+    assert job_on_best_mesh(spec, 24).mesh == {"rows": 1, "columns": 24}
     unannotated = JobSpec(spec.path, {"rules": "no"})
-    assert choose_mesh(unannotated, 24) == {"devices": 24}
+    assert job_on_best_mesh(unannotated, 24).mesh == {"devices": 24}
     assert compile_job(load_job(unannotated, {"devices": 24}), FRESH).sent_bytes < 10**6
 
 
@@ -337,7 +337,8 @@ def test_a_job_that_does_not_fit_on_the_fastest_mesh_gets_the_one_that_needs_lea
     best = MeshSearch.best
     misjudged = {"rows": 4, "columns": 1}
     monkeypatch.setattr(MeshSearch, "best", lambda self, cap_bytes: misjudged if cap_bytes > 1 else best(self, 1))
-    assert choose_mesh(JobSpec(str(tmp_path / "job.py")), 4, Options(memory=30 * 10**6)) == {"rows": 1, "columns": 4}
+    job = job_on_best_mesh(JobSpec(str(tmp_path / "job.py")), 4, Options(memory=30 * 10**6))
+    assert job.mesh == {"rows": 1, "columns": 4}
 
 
 def test_advice_that_cannot_be_worked_out_does_not_replace_the_refusal(monkeypatch):

@@ -10,7 +10,8 @@ from dataclasses import replace
 from typing import Any
 
 from meshcut.api.in_child import axis_sizes, is_file
-from meshcut.compiler import Compiled, Options, accelerator_of, choose_mesh
+from meshcut.compiler import Compiled, Options, accelerator_of, job_on_best_mesh
+from meshcut.compiler.state_size import refusing_hopeless_state
 from meshcut.errors import BadInput
 from meshcut.job import Job, JobSpec, load_job
 from meshcut.job.weights import Weights
@@ -27,6 +28,9 @@ def resolve_job(
     is_imported: bool = False,
 ) -> Job:
     """Returns the job, after building it if it is a file."""
+    if is_file(job) and mesh is None and devices is not None:
+        spec, count = job_spec(job, settings, options, is_imported), as_annotated("devices", devices, int)
+        return job_on_best_mesh(spec, count, replace(options, replay=None))
     sizes = resolve_mesh(job, mesh, devices, settings, options, is_imported)
     if is_file(job):
         return load_job(job_spec(job, settings, options, is_imported), sizes)
@@ -47,8 +51,7 @@ def resolve_mesh(
             raise BadInput('Say where to run with one of mesh={"data": 4, "model": 2} and devices=8.')
         if devices is None:
             return axis_sizes(mesh)
-        devices = as_annotated("devices", devices, int)
-        return choose_mesh(job_spec(job, settings, options, is_imported), devices, replace(options, replay=None))
+        return dict(resolve_job(job, None, devices, settings, options, is_imported).mesh)
     if not hasattr(job, "step"):
         raise BadInput(f"The job is a {type(job).__name__}. Give a meshcut.Job, or the path of a job file.")
     if devices is not None or settings:
@@ -58,7 +61,9 @@ def resolve_mesh(
 
 def plan_job(job: Job, options: Options, weights: tuple[Weights, ...]) -> Compiled:
     """Compiles a job that is built already, with whatever it needs to start from these weights and its own."""
-    return compile_from(job, choose_start(job, weights, options), options)
+    with refusing_hopeless_state(job, options):  # Pairing the weights is what first records a PyTorch step.
+        start = choose_start(job, weights, options)
+    return compile_from(job, start, options)
 
 
 def job_spec(path: Any, settings: Mapping[str, str] | None, options: Options, is_imported: bool = False) -> JobSpec:

@@ -40,7 +40,7 @@ def check(
     require_utf8(str(given.job.resolve()))
     options = given.options()
     if virtual:  # JAX fixes its number of devices at first use, and importing the job's file may use it.
-        virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.devices or 1)
+        virtual_devices(Mesh.of(flags.parse_mesh(given.mesh)).size if given.mesh else given.device_count() or 1)
     with planning_progress(say := partial(print, file=sys.stderr)):
         job, weights = given.load_job(), given.weights()
         result = check_job(job, steps, seed, options, virtual, force_rewrites, weights, say, given.load_job)

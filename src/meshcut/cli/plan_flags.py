@@ -4,6 +4,7 @@
 To add a flag, add a field to `PlanFlags` and pass it on to the Python API's `PlanOptions`.
 """
 
+import re
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -35,7 +36,9 @@ class PlanFlags:
 
     job: Annotated[Path, typer.Argument(metavar="JOB", help="A Python file with build(mesh, **settings).")]
     mesh: Annotated[str | None, _flag("--mesh", "Axis sizes, such as data=64,model=8.")] = None
-    devices: Annotated[int | None, _flag("--devices", "Let Meshcut choose a mesh of this size.")] = None
+    devices: Annotated[
+        str | None, _flag("--devices", "Let Meshcut choose a mesh of this size. `plan` takes a list too.", metavar="N")
+    ] = None
     settings: Annotated[list[str] | None, _flag("--set", "A setting for build().", metavar="KEY=VALUE")] = None
     memory: Annotated[str, _flag("--memory", "The cap on each device: 32GB, 256MiB, none, or the job's own.")] = "job"
     workers_per_machine: Annotated[
@@ -83,21 +86,34 @@ class PlanFlags:
         """Returns the compiler's options."""
         return compiler_options(self._plan_options())
 
-    def mesh_sizes(self) -> dict[str, int]:
-        """Returns the mesh that --mesh gives, or searches for the best one with --devices."""
+    def device_counts(self) -> list[int]:
+        """Returns the numbers that --devices gives, which are none if the mesh is given instead."""
         if (self.mesh is None) == (self.devices is None):
             raise BadInput("Say where to run with one of --mesh data=4,model=2 and --devices 8.")
-        if self.devices is None:
-            return parse_mesh(self.mesh or "")
-        from meshcut.compiler import choose_mesh
+        if self.devices is not None and not re.fullmatch(r" *-?\d{1,9} *(, *-?\d{1,9} *)*", self.devices):
+            raise BadInput(f'--devices is "{self.devices}". Give a number such as 64, or to `plan` a list: 64,128,256.')
+        return list(dict.fromkeys(map(int, self.devices.split(",")))) if self.devices else []
 
-        return choose_mesh(self._job_spec(), self.devices, replace(self.options(), replay=None))
+    def device_count(self) -> int | None:
+        """Returns the one number that --devices gives."""
+        counts = self.device_counts()
+        if len(counts) > 1:
+            raise BadInput(f"--devices is {self.devices}, but only `meshcut plan` compares several. Give one number.")
+        return counts[0] if counts else None
+
+    def mesh_sizes(self) -> dict[str, int]:
+        """Returns the mesh that --mesh gives, or searches for the best one with --devices."""
+        return parse_mesh(self.mesh or "") if self.device_count() is None else dict(self.load_job().mesh)
 
     def load_job(self, mesh: dict[str, int] | None = None) -> "Job":
         """Builds the job, by default for the mesh that the flags give."""
+        from meshcut.compiler import job_on_best_mesh
         from meshcut.job import load_job
 
-        return load_job(self._job_spec(), mesh or self.mesh_sizes())
+        devices = None if mesh else self.device_count()
+        if devices is None:
+            return load_job(self._job_spec(), mesh or self.mesh_sizes())
+        return job_on_best_mesh(self._job_spec(), devices, replace(self.options(), replay=None))
 
     def _job_spec(self) -> "JobSpec":
         from meshcut.compiler import accelerator_of

@@ -3,12 +3,12 @@
 from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.driver import (
     accelerator_of,
-    choose_mesh,
     compile_for_jax_arrays,
     compile_function,
     compile_job,
     compile_to_run,
     is_plan_for,
+    job_on_best_mesh,
 )
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply
@@ -18,10 +18,10 @@ __all__ = [
     "Options",
     "PlanDoesNotApply",
     "accelerator_of",
-    "choose_mesh",
     "compile_for_jax_arrays",
     "compile_function",
     "compile_job",
     "compile_to_run",
     "is_plan_for",
+    "job_on_best_mesh",
 ]

@@ -27,12 +27,13 @@ from meshcut.compiler.planned_function import PlannedFunction, main_name
 from meshcut.compiler.refusal import refusal
 from meshcut.compiler.request import Request
 from meshcut.compiler.search import search
+from meshcut.compiler.state_size import refusing_hopeless_state
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.trace import import_job, simplified, trace_function, trace_job
 from meshcut.hardware.target import Accelerator
 from meshcut.ir.settings import own_settings
-from meshcut.job import Job, JobSpec, as_target, load_job
+from meshcut.job import Job, JobSpec, as_target
 from meshcut.passes.base import sharing_work
 from meshcut.sharding import Mesh
 from meshcut.system.garbage import without_garbage_collection
@@ -44,7 +45,7 @@ logger = logging.getLogger(__name__)
 def compile_job(job: Job, options: Options = Options()) -> Compiled:
     """Compiles a job's `init`, `step` and `evaluate`. Raises DoesNotFit if no plan stays under the memory cap."""
     options = _settled(options)
-    with as_target(options.target.accelerator):
+    with as_target(options.target.accelerator), refusing_hopeless_state(job, options):
         functions = trace_job(job, options.ignore_constraints, options.target.platform, frozenset(options.loaded))
     return _compile(functions, Mesh.of(job.mesh), options.cap_bytes(job.memory_per_device), options)
 
@@ -57,7 +58,7 @@ def compile_to_run(job: Job, options: Options) -> Compiled:
     """
     options, mesh = _settled(options), Mesh.of(job.mesh)
     cap_bytes = options.cap_bytes(job.memory_per_device)
-    with as_target(options.target.accelerator):
+    with as_target(options.target.accelerator), refusing_hopeless_state(job, options):
         imported = import_job(
             job, options.ignore_constraints, options.target.platform, frozenset(options.loaded), options.saved
         )
@@ -86,20 +87,20 @@ def is_plan_for(plan_file: bytes, job: Job, ignore_constraints: bool, with_evalu
         return not plan.changed_among(trace_job(job, ignore_constraints, plan.target.platform), with_evaluations)
 
 
-def choose_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> dict[str, int]:
-    """Returns the sizes for the job's mesh axes that plan fastest within its cap.
+def job_on_best_mesh(spec: JobSpec, devices: int, options: Options = Options()) -> Job:
+    """Builds a job for the mesh of this many devices that plans fastest within its cap.
 
-    If the job does not fit on that mesh after all, it returns the one that needs least memory. That does not depend
+    If the job does not fit on that mesh after all, it takes the one that needs least memory. That does not depend
     on the cap, so neither does the size that a refusal then quotes.
     """
     meshes = MeshSearch(spec, devices, options)
-    fastest = meshes.best(meshes.cap_bytes)
+    fastest = meshes.job_on(meshes.best(meshes.cap_bytes))
     if meshes.cap_bytes is None or not meshes.has_choice:
         return fastest
     try:
-        compile_job(load_job(spec, fastest), options)  # The caller's own compilation then comes from the cache.
+        compile_job(fastest, options)  # The caller's own compilation then comes from the cache.
     except DoesNotFit:
-        return meshes.best(cap_bytes=1)
+        return meshes.job_on(meshes.best(cap_bytes=1))
     return fastest
 
 

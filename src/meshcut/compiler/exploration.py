@@ -68,7 +68,10 @@ class Exploration:
         self.needed_depth = min(
             (each.depth for each in self.entries if each.variant.least_bytes <= self.limit_bytes), default=0
         )
+        is_first = not self.solved
         self._solve([each for each in openings if each not in self.solved])
+        if is_first and openings:
+            self._give_first_estimate()
         while tasks := self._most_promising() or self._towards_the_smallest():
             if run := tasks[0].run:
                 run()
@@ -77,6 +80,15 @@ class Exploration:
             others = (each for each in tasks[1:] if each.run is None and each.promise_s <= enough_s)
             together = [tasks[0], *others][: max(min(SIDE_BY_SIDE, self.variants_left // 2), 1)]
             self._solve([each.entry.variant for each in together])
+
+    def _give_first_estimate(self) -> None:
+        """Tells whoever waits for a large step what the openings have reached."""
+        found = [each.solutions.best_found(self.budget_bytes) for each in self.solved]
+        fitting = [each for each in found if each.peak_bytes <= self.limit_bytes]
+        if fitting and self.solved[0].target.accelerator and self.solved[0].function.owns_state:
+            best = min(fitting, key=lambda each: each.seconds)
+            text = "First estimate: about %.3g s a step, in %s a device. The search goes on."
+            logger.info(text, best.seconds, describe_bytes(best.peak_bytes), extra={"is_finding": True})
 
     def _most_promising(self) -> list[_Task]:
         """Returns the tasks that promise to beat the best solution that fits, the most promising first."""

@@ -5,6 +5,7 @@ models are written in are passed over: a matmul is blamed on the line that calls
 which every layer shares.
 """
 
+import inspect
 import os
 from functools import cache, lru_cache
 from types import CodeType
@@ -51,10 +52,19 @@ def model_frames(traceback: Any) -> tuple[Frame, ...]:
     frames: list[Frame] = []
     for code, offset in zip(*traceback.raw_frames(), strict=True):
         if is_model_file(code.co_filename):
+            if frames and _only_forwards(code):
+                continue
             frames.append(Frame(as_shown(code.co_filename), _line(code, offset), code.co_qualname))
         elif frames and code.co_filename.startswith(_CALLERS):
             break
     return tuple(frames[::-1])
+
+
+@cache
+def _only_forwards(code: CodeType) -> bool:
+    """Tells whether a function takes only `*args` and `**kwargs`, as a decorator's wrapper does, which all share."""
+    named = set(code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]) - {"self", "cls"}
+    return not named and bool(code.co_flags & inspect.CO_VARARGS and code.co_flags & inspect.CO_VARKEYWORDS)
 
 
 @cache

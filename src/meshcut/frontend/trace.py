@@ -33,8 +33,12 @@ from meshcut.job.evaluation import COMPARED_BATCHES, NUMBER, SAME_SHAPES
 from meshcut.job.user_code import user_code
 from meshcut.passes import DecideOnce, Simplify, run_pass
 from meshcut.rules import decomposition_for, users_code_for
+from meshcut.support.watchers import announce_state
 
 logger = logging.getLogger(__name__)
+
+MANY_OPERATIONS = 5000
+"""Simplifying a graph of this size takes a second, and so gets a line of progress."""
 
 
 def trace_job(
@@ -65,6 +69,7 @@ def import_job(
     init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
     state = init.result
     state_leaves = of_state(job, state, use_metadata=not ignore_constraints)
+    announce_state(sum(leaf.type.bytes for leaf in state_leaves), "its state")
     functions = {"init": to_graph(init, replicated({"key": key_data}), state_leaves, effects="ignored")}
 
     batch = _batch_shapes(job.batch, "batch") if job.batch_shapes is None else jax.tree.map(shape_of, job.batch_shapes)
@@ -219,6 +224,8 @@ def _to_graph(
 def simplified(function: TracedFunction) -> TracedFunction:
     """Runs the passes that every graph gets, in place, and returns the function with its new fingerprint."""
     graph = function.graph
+    if len(graph.ops) > MANY_OPERATIONS:
+        logger.info("Simplifying %s operations", f"{len(graph.ops):,}")
     with own_settings(function.settings):
         infer_phases(graph)
         run_pass(graph, Simplify())

@@ -2,6 +2,7 @@
 
 import logging
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -16,6 +17,8 @@ if TYPE_CHECKING:
 
 QUIET_FOR_S = 10
 """Without a terminal, stages are printed only once planning has taken this long."""
+PROMPT_S = 1
+"""The same for a command that does nothing but plan."""
 
 
 class _Stages(logging.Handler):
@@ -24,25 +27,28 @@ class _Stages(logging.Handler):
         self._show, self._warn, self._started_s = show, warn, time.monotonic()
 
     def emit(self, record: logging.LogRecord) -> None:
-        if record.levelno >= logging.WARNING:  # Python prints these itself only while there is no handler.
+        # Python prints warnings itself only while there is no handler.
+        if record.levelno >= logging.WARNING or hasattr(record, "is_finding"):
             self._warn(record.getMessage())
         else:
             self._show(record.getMessage(), time.monotonic() - self._started_s)
 
 
 @contextmanager
-def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None]:
+def planning_progress(say: Callable[[str], None] | None = None, is_prompt: bool = False) -> Iterator[None]:
     """Shows the current stage beside a spinner if standard error is a terminal, and otherwise as lines there.
 
     A command that has a display of its own passes `say`, which is then given those lines. An accelerator's compiler
     takes a minute to certify a plan, so the plan's estimates are shown first.
     """
+    unsaid = ["Loading the job"]
 
     def say_now(line: str) -> None:
         (say or partial(print, file=sys.stderr))(line)
 
     def say_if_slow(stage: str, elapsed_s: float) -> None:
-        if elapsed_s > QUIET_FOR_S:
+        unsaid[:] = [stage]
+        if elapsed_s >= (PROMPT_S if is_prompt else QUIET_FOR_S):
             say_now(f"Planning, {elapsed_s:.0f} s so far: {stage}")
 
     def say_estimate(planned: "PlannedFunction", cap_bytes: int | None) -> None:
@@ -57,7 +63,12 @@ def planning_progress(say: Callable[[str], None] | None = None) -> Iterator[None
     with ExitStack() as stack:
         stack.enter_context(watching_builds(say_estimate))
         if not loggers[0].isEnabledFor(logging.INFO):  # With -v, the same messages are shown already.
-            handler = _Stages(_spinner(stack) if sys.stderr.isatty() and not say else say_if_slow, say_now)
+            spins = sys.stderr.isatty() and not say
+            handler = _Stages(_spinner(stack) if spins else say_if_slow, say_now)
+            if is_prompt and not spins:
+                timer = threading.Timer(PROMPT_S, lambda: say_if_slow(unsaid[0], PROMPT_S))
+                timer.start()
+                stack.callback(timer.cancel)
             for logger in loggers:
                 stack.callback(logger.setLevel, logger.level)
                 stack.callback(logger.removeHandler, handler)

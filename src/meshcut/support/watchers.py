@@ -1,4 +1,4 @@
-"""Lets reports see each plan that the compiler is about to build.
+"""Lets others see what the compiler has found so far: the size of the state, and each plan that is about to be built.
 
 It is apart from the compiler, so that `meshcut train` can start its other processes before it imports JAX.
 """
@@ -6,25 +6,32 @@ It is apart from the compiler, so that `meshcut train` can start its other proce
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, Generic, TypeVar
 
-Watcher = Callable[[Any, int | None], None]
-"""Takes the compiler's `PlannedFunction`, and the cap in bytes."""
-
-_watchers = ContextVar[tuple[Watcher, ...]]("watchers", default=())
+A = TypeVar("A")
+B = TypeVar("B")
 
 
-@contextmanager
-def watching_builds(watcher: Watcher) -> Iterator[None]:
-    """Calls a function with each plan and its cap just before XLA compiles it. The plan may yet be turned down."""
-    token = _watchers.set((*_watchers.get(), watcher))
-    try:
-        yield
-    finally:
-        _watchers.reset(token)
+class _Watchers(Generic[A, B]):
+    def __init__(self) -> None:
+        self._current = ContextVar[tuple[Callable[[A, B], None], ...]]("watchers", default=())
+
+    @contextmanager
+    def watching(self, watcher: Callable[[A, B], None]) -> Iterator[None]:
+        token = self._current.set((*self._current.get(), watcher))
+        try:
+            yield
+        finally:
+            self._current.reset(token)
+
+    def announce(self, first: A, second: B) -> None:
+        for watcher in self._current.get():
+            watcher(first, second)
 
 
-def announce_build(planned: object, cap_bytes: int | None) -> None:
-    """Calls the current watchers."""
-    for watcher in _watchers.get():
-        watcher(planned, cap_bytes)
+_builds, _state = _Watchers[Any, int | None](), _Watchers[int, str]()
+
+watching_builds, announce_build = _builds.watching, _builds.announce
+"""A watcher gets each `PlannedFunction` and its cap, just before XLA compiles it. The plan may yet be turned down."""
+watching_state, announce_state = _state.watching, _state.announce
+"""A watcher gets the bytes of a part of the state, and that part's name, as soon as a front end knows them."""

@@ -95,7 +95,7 @@ class Harmless:
         largest: dict[Value, int] = {}
 
         def size_behind(value: Value) -> int:
-            return largest[value] if value in largest else value.type.size
+            return largest.get(value) or value.type.size
 
         for op in self.flow.steps:
             if isinstance(op, Value):

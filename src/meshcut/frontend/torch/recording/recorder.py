@@ -6,6 +6,7 @@ constants change shows only in the second step, and the recording then starts ag
 """
 
 import contextlib
+import logging
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
@@ -50,6 +51,9 @@ from meshcut.frontend.torch.tracing.replay import Replay
 from meshcut.frontend.torch.tracing.seal import Seal
 from meshcut.frontend.torch.tracing.session import Code, Session, changes_between, leaf_name, storage_id
 from meshcut.project.own_code import is_users_file
+from meshcut.support.watchers import announce_state
+
+logger = logging.getLogger(__name__)
 
 _MOST_RENAMINGS = 4
 """A counter whose path is another after each `make` would have the recording start again for ever."""
@@ -108,8 +112,14 @@ class Recorder:
         """Takes things as they are now for the start of the run."""
         self._snapshot = self.session.snapshot()
         self.made = self._latest = Recorded(self._read_state())
+        self._announce_state()
         self._replay.foresee = self._foresee
         self.always_kept = {name for name, each in self._slots.items() if isinstance(each, torch.nn.Parameter)}
+
+    def _announce_state(self) -> None:
+        """Lets a state that cannot fit be refused before any more is recorded."""
+        kept = [x.nbytes for name, x in self._slots.items() if name.startswith(("params/", "optimizer/"))]
+        announce_state(sum(kept), "its weights" + " and its optimizer's state" * (self._latest is not self.made))
 
     def needs_adoption(self, start: Moment) -> bool:
         """Notes the real tensors that a step was refused for writing to, and tells whether any is new."""
@@ -336,6 +346,7 @@ class Recorder:
 
     def step(self, batches: Batches, skipped: Collection[int] = ()) -> Recorded:
         """Records the next step, as it goes if `GradScaler` skips at these forks and at no others."""
+        logger.info("Recording %s step", "the first" if self._latest is self.made else "a later")
         self._replay.scaling = scaling = Scaling(skipped, self._changing.is_state_read)
         with scaling.noticing_reads():
             recorded = self._run_step(batches)
@@ -351,6 +362,7 @@ class Recorder:
             self._snapshot = self.session.snapshot()
         self._changing.tensors.update(map(leaf_name, self._snapshot.numbers))
         self._latest = self._finished(replace(recorded, state=self._read_state()))
+        self._announce_state()
         return self._latest
 
     def _set_apart(self) -> None:
