@@ -178,6 +178,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [The place in the data, as the probes found it](places.md)
 - [One way in for every batch](one-feed.md)
 - [A job runs in a copy, and a job object on its caller's thread](project-copy.md)
+- [A job runs in place, and its reads are held to a copy](project-in-place.md)
 - [Keeping a PyTorch job's Python honest for the whole run](pytorch-wall.md)
 - [Running a PyTorch step's Python for each batch, what a step gets, and its seeds](pytorch-tape.md)
 - [Every place that deletes or overwrites](what-is-deleted.md)

@@ -17,7 +17,7 @@ from meshcut.deploy.mandate import Mandate
 from meshcut.errors import MeshcutError
 from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import connection_to, needs_hosts, submit
-from tests.runtime.commands import JOB
+from tests.runtime.commands import JOB, eventually
 from tests.support.ports import free_ports
 
 ONE_HOST = "--workers-per-machine", 4, "--hosts", "a"
@@ -38,8 +38,12 @@ def test_an_edit_during_planning_is_not_trained(hosts, tmp_path):
 
 def test_a_module_that_is_edited_before_the_planning_has_read_it_is_planned_as_it_was(tmp_path):
     shutil.copy(JOB, tmp_path / "model.py")
-    (job := tmp_path / "job.py").write_text(f"{editing(tmp_path / 'model.py', 'half an edit')}from model import build")
+    waiting = f"import os, time\nos.mkdir('{tmp_path}/began')\nwhile os.path.isdir('{tmp_path}/began'): time.sleep(.1)"
+    (job := tmp_path / "job.py").write_text(f"{waiting}\nfrom model import build")
     with submit(tmp_path / "run", "--dry-run", job=job) as run:
+        eventually((tmp_path / "began").exists)
+        (tmp_path / "model.py").write_text("half an edit")
+        (tmp_path / "began").rmdir()
         assert run.wait() == 0 and (tmp_path / "model.py").read_text() == "half an edit"
 
 

@@ -1,35 +1,30 @@
-"""What a project's copy holds, where the job's writes go, and what is left afterwards."""
+"""What a project's copy holds, and what a job gets when it reads or writes the project's files."""
 
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 import msgspec
 import pytest
 
-import meshcut
 from meshcut.errors import BadInput
-from meshcut.project import packing, unpacking
+from meshcut.project import packing
 from meshcut.project.code import JobCode, Kind
-from meshcut.project.mirror import as_shown
+from meshcut.project.copy import Copy
 from meshcut.project.submitted import SubmittedCode
-from tests.commits import support
-from tests.project.support import JOB, write
+from tests.project.support import write
 
 
 @pytest.fixture(autouse=True)
-def copies(tmp_path_factory, monkeypatch):
-    monkeypatch.setenv("MESHCUT_TMPDIR", str(folder := tmp_path_factory.mktemp("copies")))
+def no_search_path(monkeypatch):
     monkeypatch.setattr(packing, "own_search_path", tuple)
-    return folder / f"meshcut-copies-{os.geteuid()}"
 
 
 def kinds_in(folder):
     return {os.path.relpath(each.path, folder): each.kind for each in packing.pack(str(folder / "job.py")).entries}
 
 
-def test_environments_runs_hidden_names_and_data_are_links(tmp_path):
+def test_environments_runs_hidden_names_and_data_are_not_copied(tmp_path):
     links = ".git/config", "env/pyvenv.cfg", "conda/conda-meta/a", "runs/a/events.jsonl", ".env", "out/a.txt"
     write(tmp_path, dict.fromkeys(["job.py", "a/b/c.yaml", "env/x.py", "small/a.bin", "x.log", *links], ""))
     write(
@@ -37,9 +32,7 @@ def test_environments_runs_hidden_names_and_data_are_links(tmp_path):
     )
     write(tmp_path, dict.fromkeys((f"images/{n % 7}/{n}.jpg" for n in range(2001)), ""))
     kinds = kinds_in(tmp_path)
-    assert {name for name in kinds if kinds[name] is Kind.FILE} == {"job.py", "a/b/c.yaml", "small/a.bin"}
-    linked = {".git", "env", "conda", "runs/a", ".env", "out", "x.log", "big.bin", "data", "images", ".meshcutignore"}
-    assert {name for name in kinds if kinds[name] is Kind.DATA} == linked
+    assert {name for name in kinds if kinds[name] is Kind.TEXT} == {"job.py", "a/b/c.yaml", "small/a.bin"}
 
 
 def test_odd_names_and_links_are_packed(tmp_path):
@@ -47,29 +40,109 @@ def test_odd_names_and_links_are_packed(tmp_path):
     for name, target in {"loop": "loop", "up": "..", "self": ".", "gone": "nowhere", "root": "/"}.items():
         (tmp_path / name).symlink_to(target)
     os.mkfifo(tmp_path / "pipe")
-    mirror, lock = unpacking.unpack(packing.pack("job.py"))
-    os.close(lock)
-    assert Path(mirror.inner(str(tmp_path)), "self", os.fsdecode(b"caf\xe9/a\nb")).read_text() == "text"
+    copy = Copy(packing.pack("job.py"))
+    assert copy.files[copy.resolved(os.fsdecode(b"self/caf\xe9/a\nb"))].content == b"text"
 
 
-def run_in_copy(code, before=""):
-    program = f"""
-import os, pathlib, shutil, sqlite3, sys, tempfile
-from meshcut.project import command, entering, packing
+HEAD = """import ctypes, os, pathlib, shutil, sqlite3, subprocess, sys, tempfile
 ORIGINAL = os.getcwd()
+def edit(name, text):
+    time.sleep(0.02), pathlib.Path(name).write_text(text)
+import time
+"""
+
+
+def run_in_copy(code, before="", meanwhile=""):
+    """Runs code as a job's. The statements in `meanwhile` come between the copy and the job's start."""
+    program = f"""{HEAD}
+from meshcut.project import command, entering, packing
 {before}
-command.copy_for_good("job.py")
+code = packing.pack("job.py")
+{meanwhile}
+command.copy_for_good("job.py", code)
+sys.path.insert(0, ORIGINAL)
 with entering.inside():
     exec({code!r})
 """
     return subprocess.run([sys.executable, "-P", "-c", program], capture_output=True, text=True, check=False)
 
 
-def test_a_full_copy_links_the_rest_and_refuses_an_edited_module_there(tmp_path):
+def test_a_full_copy_refuses_an_edited_module_for_which_it_had_no_room(tmp_path):
     write(tmp_path, {"job.py": "", "far/away/settings.py": "RATE = 1", "far/away/other.py": ""})
-    code = """sys.path.append("far/away"); import other, time; time.sleep(0.05)
-os.system(f"echo RATE = 2 > {ORIGINAL}/far/away/settings.py"); import settings"""
-    assert "settings.py has been edited since" in run_in_copy(code, "packing.MOST_NAMES = 1").stderr
+    code = "sys.path.append('far/away'); import other; print('other'); import settings"
+    done = run_in_copy(code, "packing.MOST_NAMES = 1", "edit('far/away/settings.py', 'RATE = 2')")
+    assert done.stdout == "other\n" and "settings.py has been edited since" in done.stderr
+
+
+FILES = {"job.py": "", "rate": "1", "settings.py": "RATE = 1", "tool.py": "import settings; print(settings.RATE)"}
+FILES |= {"tool.sh": "sh inner.sh", "inner.sh": "echo 1", "parts/late.py": "RATE = 1"}
+EDITS = """edit("rate", "2"), edit("settings.py", "RATE = 2"), edit("inner.sh", "echo 2"), shutil.rmtree("parts")
+subprocess.run([sys.executable, "-m", "compileall", "-q", "."])"""
+GET_THE_COPY = {
+    "text": "print((file := open('rate')).read()); assert file.name == 'rate'",
+    "bytes": "print(int(pathlib.Path(ORIGINAL, 'rate').read_bytes()))",
+    "a map": "import numpy; print(chr(numpy.memmap('rate', mode='r')[0]))",
+    "its time": "print(int(os.path.getmtime('rate') <= code.frozen_at))",
+    "an import": "import tool",
+    "a traceback": "import linecache; print(linecache.getline('settings.py', 1).strip()[-1])",
+    "a deleted package": "from parts import late; print(late.RATE)",
+    "another Python": "subprocess.run([sys.executable, 'tool.py'])",
+    "beside a program that reads other files": "os.system('cat job.py; echo x >> inner.sh; echo 1')",
+}
+ARE_REFUSED = {
+    "os.open": "os.open('rate', os.O_RDONLY)",
+    "a refusal that is caught": "try: os.open('rate', os.O_RDONLY)\nexcept Exception: pass",
+    "compiled code": "ctypes.CDLL(None).open(b'rate', 0)",
+    "a script's script": "os.system('sh tool.sh')",
+    "a fork's program": "os.wait() if os.fork() else os._exit(os.system('cat rate'))",
+    "an edited script": "subprocess.run([sys.executable, 'settings.py'])",
+    "-S": "subprocess.run([sys.executable, '-S', 'tool.py'])",
+    "-E": "subprocess.run([sys.executable, '-E', 'tool.py'])",
+    "-I": "subprocess.run([sys.executable, '-I', '-c', 'import sys; sys.path.append(\".\"); import tool'])",
+    "another PYTHONPATH": "os.system(f'PYTHONPATH=. {sys.executable} tool.py')",
+    "writing over a later text": "text = open('rate').read(); open('rate', 'w').write(text)",
+}
+
+
+@pytest.mark.parametrize("reader", GET_THE_COPY)
+def test_python_gets_the_copys_text_and_leaves_no_bytecode_of_it(reader, tmp_path):
+    write(tmp_path, FILES)
+    done = run_in_copy(GET_THE_COPY[reader], meanwhile=EDITS)
+    assert (done.stdout, done.stderr) == ("1\n", "")
+    assert subprocess.check_output([sys.executable, "tool.py"]) == b"2\n"
+
+
+@pytest.mark.parametrize("reader", ARE_REFUSED)
+def test_any_other_reader_is_refused_a_changed_file_and_only_that(reader, tmp_path):
+    write(tmp_path, FILES)
+    assert not run_in_copy(ARE_REFUSED[reader], meanwhile="edit('rate', '1'), edit('settings.py', 'RATE = 1')").stderr
+    done = run_in_copy(ARE_REFUSED[reader], meanwhile=EDITS)
+    assert done.returncode and "has changed since" in done.stderr and (tmp_path / "rate").read_text() == "2"
+
+
+def test_a_program_is_refused_any_change_if_the_kernel_cannot_watch(tmp_path):
+    write(tmp_path, FILES)
+    no_watch = "from meshcut.project import watch; watch.ReadWatch = lambda: os.close(-1)"
+    assert not run_in_copy("os.system('true')", no_watch).returncode
+    assert "has changed since" in run_in_copy("os.system('true')", no_watch, EDITS).stderr
+
+
+@pytest.mark.parametrize("read", ["open('rate')", "import settings"])
+def test_what_a_program_of_the_jobs_has_rewritten_is_never_read_from_the_copy(read, tmp_path):
+    write(tmp_path, FILES)
+    done = run_in_copy(f"os.system('echo 22 > rate; echo RATE = 22 > settings.py'); {read}")
+    assert "has changed while the job was running" in done.stderr
+
+
+def test_a_python_that_the_job_starts_keeps_its_own_sitecustomize(tmp_path, monkeypatch):
+    write(tmp_path, {"job.py": "", "site/sitecustomize.py": "import builtins; builtins.OWN = 2"})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"), prepend=os.pathsep)
+    assert run_in_copy("subprocess.run([sys.executable, '-c', 'print(OWN)'])").stdout == "2\n"
+
+
+def test_a_temporary_file_in_the_project_does_not_make_its_files_the_jobs_own(tmp_path):
+    write(tmp_path, FILES)
+    assert run_in_copy("tempfile.TemporaryFile(dir='.'); import tool", meanwhile=EDITS).stdout == "1\n"
 
 
 WRITES = {
@@ -86,7 +159,8 @@ WRITES = {
     "a database": "(db := sqlite3.connect('db')).execute('create table t (x)'); db.close()",
     "a program": "os.system('echo x > new; echo x >> old; mkdir -p a/b; cp old a/b; ln -s old latest')",
     "another Python": "os.system(f'''{sys.executable} -c \"open('old', 'a').write('x')\"''')",
-    "by the original's path": "open(ORIGINAL + '/old', 'w').write('x'); shutil.copy('old', 'new')",
+    "a program's removal": "os.system('rm -r sub'); os.makedirs('sub')",
+    "by an absolute path": "open(ORIGINAL + '/old', 'w').write('x'); shutil.copy('old', 'new')",
 }
 
 
@@ -95,52 +169,26 @@ def contents(folder):
 
 
 @pytest.mark.parametrize("case", WRITES)
-def test_a_write_leaves_what_it_would_without_a_copy(case, tmp_path, monkeypatch, copies):
+def test_a_write_leaves_what_it_would_without_a_copy(case, tmp_path, monkeypatch):
     for name in ("plain", "copied"):
         write(tmp_path / name / "lm", {"job.py": "", "old": "o", "sub/deep": "d"})
     monkeypatch.chdir(tmp_path / "plain" / "lm")
-    head = "import os, pathlib, shutil, sqlite3, sys, tempfile; ORIGINAL = os.getcwd()"
-    subprocess.run([sys.executable, "-c", f"{head}\n{WRITES[case]}"], check=True)
+    subprocess.run([sys.executable, "-c", f"{HEAD}\n{WRITES[case]}"], check=True)
     monkeypatch.chdir(tmp_path / "copied" / "lm")
     done = run_in_copy(WRITES[case])
     assert not done.returncode, done.stderr
-    assert contents(tmp_path / "copied") == contents(tmp_path / "plain") and not list(copies.iterdir())
-
-
-def test_what_a_program_wrote_outlives_a_kill_and_replaces_no_edit(tmp_path, copies):
-    write(tmp_path, {"job.py": "", "notes": "first"})
-    run_in_copy("os.system('echo job > notes; echo job > new'); os.kill(os.getpid(), 9)")
-    write(tmp_path, {"notes": "edited"})
-    assert "notes.from-job" in run_in_copy("").stderr and not list(copies.iterdir())
-    files = (tmp_path / "notes", *tmp_path.glob("notes.from-job-*"), tmp_path / "new")
-    assert [file.read_text() for file in files] == ["edited", "job\n", "job\n"]
-
-
-def test_copies_take_the_same_place_in_turn_and_different_ones_at_once(tmp_path):
-    write(tmp_path, {"job.py": "1"})
-    first, lock = unpacking.unpack(code := packing.pack("job.py"))
-    write(tmp_path, {"job.py": "2"})
-    held = [unpacking.unpack(each) for each in (code, packing.pack("job.py"))]
-    assert [mirror.place == first.place for mirror, _ in held] == [True, False]
-    os.unlink(first.inner(str(tmp_path / "job.py")))  # As a cleaner of /tmp may.
-    held.append(unpacking.unpack(code))
-    assert Path(held[-1][0].inner(str(tmp_path / "job.py"))).read_text() == "1"
-    for each in (lock, *(lock for _, lock in held)):
-        os.close(each)
-    again, lock = unpacking.unpack(packing.pack("job.py"))
-    os.close(lock)
-    assert again.place == first.place and as_shown(f'File "{again.inner("/a b/c")}"') == 'File "/a b/c"'
+    assert contents(tmp_path / "copied") == contents(tmp_path / "plain")
 
 
 def test_a_file_that_had_no_room_is_taken_from_the_machine_only_if_it_is_the_same(tmp_path):
     write(tmp_path, {"job.py": "1", "same": os.urandom(9000).hex(), "other": os.urandom(9000).hex()})
     code = SubmittedCode.of(packing.pack("job.py")).within(2000).unpacked()
     write(tmp_path, {"job.py": "2", "other": "edited"})
-    mirror, lock = unpacking.unpack(code)
-    os.close(lock)
-    inner = Path(mirror.inner(str(tmp_path)))
-    assert (inner / "job.py").read_text() == "1" and (inner / "same").read_text() == (tmp_path / "same").read_text()
-    assert not (inner / "other").exists()
+    copy = Copy(code)
+    assert copy.text_for(str(tmp_path / "job.py")) == b"1" and copy.text_for(str(tmp_path / "same")) is None
+    copy.refuse_if_changed(str(tmp_path / "same"))
+    with pytest.raises(BadInput, match="other has changed since"):
+        copy.refuse_if_changed(str(tmp_path / "other"))
 
 
 def test_a_job_that_an_earlier_release_has_queued_is_refused():
@@ -153,90 +201,3 @@ def test_a_worker_that_decodes_a_program_does_not_copy_its_archive(tmp_path):
     write(tmp_path, {"job.py": ""})
     encoded = msgspec.msgpack.encode(packing.pack("job.py"))
     assert msgspec.msgpack.decode(encoded, type=JobCode).archive.obj is encoded
-
-
-@pytest.mark.processes
-def test_messages_name_the_users_files_and_a_plan_is_the_same_from_a_copy(tmp_path):
-    write(tmp_path, {"job.py": JOB.format(folder=str(tmp_path), text="late = lambda: open(HERE + '/x')"), "edited": ""})
-    said = support.meshcut("train", "job.py", "--mesh", "d=1", "--steps", 4, "--run-dir", "run", exit_code=1)
-    assert f"'{tmp_path}/x'" in said and f"  {tmp_path}/job.py:8, in <lambda>" in said and "meshcut-copies" not in said
-    plan = meshcut.plan("job.py", {"d": 1})
-    assert plan.plan_hash == support.meshcut_json("plan", "job.py", "--mesh", "d=1")["plan_hash"]
-    assert plan.plan_hash[:12] in said and "meshcut-copies" not in plan.html()
-
-
-LISTING = """
-import glob, fsspec
-print([(top, names) for top, _, names in os.walk("data")], os.listdir("data"), glob.glob("data/**", recursive=True))
-print([str(x) for x in pathlib.Path().rglob("*.txt")], [(x.name, x.is_symlink()) for x in os.scandir("data")])
-print([x.rpartition("/data/")[2] for x in fsspec.filesystem("file").find("data")])
-here = pathlib.Path().resolve()
-print([(x.is_symlink(), x.resolve().relative_to(here), x.lstat().st_size) for x in pathlib.Path("data").rglob("*.txt")])
-shutil.copytree("data", saved := tempfile.mkdtemp() + "/saved", symlinks=True)
-print(sorted((x.name, x.is_symlink()) for x in pathlib.Path(saved).iterdir()))
-"""
-
-
-def test_a_walk_finds_the_data_behind_links_in_the_originals_order(tmp_path):
-    write(tmp_path, dict.fromkeys(["job.py", "data/prepare.py", *(f"data/{n * 7 % 20}.txt" for n in range(20))], ""))
-    write(tmp_path, {"data/train/a.txt": " " * 11_000_000, "data/b.txt": " " * 2_000_000, "data/valid/c.txt": ""})
-    write(tmp_path, {".meshcutignore": "data/later"})
-    (tmp_path / "data" / "own").symlink_to("train")
-    plain = [sys.executable, "-c", f"import os, pathlib, shutil, tempfile\n{LISTING}"]
-    done = run_in_copy(LISTING)
-    assert done.stdout == subprocess.check_output(plain, text=True) and "data/train/a.txt" in done.stdout, done.stderr
-
-
-def test_an_edit_of_what_a_program_has_written_earlier_stays(tmp_path):
-    write(tmp_path, {"job.py": ""})
-    code = """os.system('echo job > notes'); entering.current().mirror.give_back()
-os.system(f'sleep 0.05; echo edited > {ORIGINAL}/notes')"""
-    assert not run_in_copy(code).returncode and (tmp_path / "notes").read_text() == "edited\n"
-
-
-def test_a_job_erases_nothing_that_another_run_has_written_since_its_copy(tmp_path):
-    write(tmp_path, {"job.py": "", "registry": "", "own": ""})
-    code = """os.system(f"cd {ORIGINAL}; echo A > results; echo A > registry; mkdir version_0")
-open("results", "w").write("B"); open("draft", "w").write("B"); os.replace("draft", "registry")
-open("own", "w").write("1"); open("own", "w").write("2")
-os.makedirs("version_0", exist_ok=True)
-os.system(f"mkdir {ORIGINAL}/version_1"); os.mkdir("version_1")"""
-    said = run_in_copy(code).stderr
-    kept = {file.name.partition(".")[0]: file.read_text() for file in tmp_path.glob("*.before-job-*")}
-    assert kept == {"results": "A\n", "registry": "A\n"} and "results.before-job" in said and "FileExistsError" in said
-
-
-@pytest.mark.parametrize("size", [1, 11_000_000])
-@pytest.mark.parametrize("then", ["os.makedirs('tokens')", "os.system('mkdir tokens'); entering.as_data('tokens/*')"])
-def test_data_that_a_program_has_deleted_does_not_come_back(size, then, tmp_path):
-    write(tmp_path, {"job.py": "", "tokens/old": " " * size})
-    assert "has deleted" in run_in_copy(f"os.system('rm -rf tokens'); {then}").stderr
-    assert (tmp_path / "tokens" / "old").exists()
-
-
-def test_tokens_that_a_program_has_just_written_are_among_those_of_a_pattern(tmp_path):
-    write(tmp_path, {"job.py": "", "corpus/a/tokens": ""})
-    code = """import glob; os.system('mkdir corpus/b; touch corpus/b/tokens')
-print(len(glob.glob(entering.as_data('corpus/*/tokens'))))"""
-    assert run_in_copy(code).stdout == "2\n"
-
-
-def test_git_sees_the_users_own_checkout(tmp_path):
-    write(tmp_path, {"job.py": "", ".gitignore": "*.log", "a.log": "", ".github/ci.yml": ""})
-    subprocess.run("git init -q; git add -A; git -c user.name=a -c user.email=a@b commit -qm a", shell=True, check=True)
-    done = run_in_copy("""os.system(f'git status --porcelain; git -C "{os.getcwd()}" status -s; git ls-files *.py')""")
-    assert done.stdout == "job.py\n", done.stderr
-    cloning = "os.system(f'git clone -q {ORIGINAL} vendor; git -C vendor mv job.py moved'); open('vendor/moved')"
-    assert not run_in_copy(cloning).returncode and (tmp_path / "vendor" / "moved").exists()
-
-
-def test_a_package_with_no_init_can_still_be_imported_from_once_a_copy_is_gone(tmp_path):
-    write(tmp_path, {"job.py": "", "space/early.py": "", "space/late.py": ""})
-    before = """sys.path.append(ORIGINAL)
-with command.copied("job.py"):
-    import space.early
-    assert "meshcut-copies" in space.__path__[0], space.__path__
-import space.late
-assert list(space.__path__) == [ORIGINAL + "/space"]"""
-    done = run_in_copy("", before)
-    assert not done.returncode, done.stderr

@@ -1,11 +1,11 @@
 """No edit reaches a run that has begun or been submitted, however the job gets at the file."""
 
 import os
-import shutil
 
 import pytest
 
-from tests.project.support import settings, submitted, sum_if_edited_while_running, write
+from tests.project.support import JOB, settings, submitted, sum_if_edited_while_running, write
+from tests.runtime.commands import eventually, train
 
 pytestmark = pytest.mark.processes
 
@@ -15,25 +15,17 @@ def late():
     with multiprocessing.get_context({!r}).Pool(1) as pool:
         return pool.apply(by_name.rate)
 """
-STARTING_PYTHONS = """
-def late():
-    custom = dict(os.environ, PYTHONPATH=HERE + "/site")
-    return max(
-        int(subprocess.check_output([sys.executable, "-c", "import settings; print(settings.RATE)"], cwd=ORIGINAL)),
-        subprocess.call([sys.executable, "-c", "import settings; exit(settings.RATE * OWN)"], cwd=HERE, env=custom) - 1,
-        subprocess.call([sys.executable, "-m", "tool"], cwd=HERE),
-        *(subprocess.call([sys.executable, flag, "tool.py"]) for flag in ("-E", "-S")),
-        subprocess.call([sys.executable, "-I", "-c", f"import sys; sys.path.append({ORIGINAL!r}); import tool"]),
-        os.system(f"{sys.executable} {HERE}/tool.py") >> 8,
-        os.system(f"cd /; PYTHONPATH={ORIGINAL} {sys.executable} -c 'import tool'") >> 8,
-    ) * subprocess.call([sys.executable, "-c", "exit(OWN)"], env=custom) // 2
-"""
 LATE_READERS = {
     "spawn": IN_A_CHILD.format("spawn"),
     "forkserver": IN_A_CHILD.format("forkserver"),
-    "other Pythons": STARTING_PYTHONS,
+    "fork": IN_A_CHILD.format("fork"),
+    "other Pythons": """late = lambda: max(
+    int(subprocess.check_output([sys.executable, "-c", "import settings; print(settings.RATE)"], cwd=HERE)),
+    subprocess.call([sys.executable, "-m", "tool"], cwd=HERE),
+    os.system(f"{sys.executable} {HERE}/tool.py") >> 8,
+)""",
     "a computed name": "late = lambda: __import__('settings').RATE",
-    "a shell": "late = lambda: int(subprocess.check_output('head -1 settings.py | cut -c8-', shell=True))",
+    "an absolute path": "late = lambda: runpy.run_path(ORIGINAL + '/settings.py')['RATE']",
 }
 
 
@@ -41,8 +33,23 @@ LATE_READERS = {
 def test_an_edit_does_not_reach_a_late_batch(reader, tmp_path):
     files = {"by_name.py": "def rate():\n    return __import__('settings').RATE"}
     files |= {"tool.py": "import settings, sys; sys.exit(min(settings.RATE, 99))"}
-    write(tmp_path, files | {"site/sitecustomize.py": "import builtins; builtins.OWN = 2"})
+    write(tmp_path, files)
     assert sum_if_edited_while_running(tmp_path, LATE_READERS[reader], tmp_path / "settings.py") == 4
+
+
+def test_a_run_ends_with_its_steps_committed_if_a_late_program_reads_an_edit(tmp_path):
+    text = "late = lambda: int(subprocess.check_output('head -1 settings.py | cut -c8-', shell=True))"
+    with pytest.raises(AssertionError, match=r"(?s)Resuming from step 3.*settings\.py has changed since"):
+        sum_if_edited_while_running(tmp_path, text, tmp_path / "settings.py")
+
+
+def test_a_run_goes_on_with_the_copy_of_a_file_that_each_batch_reads(tmp_path):
+    text = "late = lambda: int(open('rate').read()); late()"
+    write(tmp_path, {"job.py": JOB.format(folder=str(tmp_path), text=text), "rate": "1"})
+    with train(tmp_path / "run", job=tmp_path / "job.py", mesh="d=1", steps=4) as run:
+        eventually(lambda: run.events("step") or run.process.poll() is not None)
+        write(tmp_path, {"rate": "1000", "edited": ""})
+        assert run.result()["metrics"]["sum"] == 4
 
 
 EDITABLE_FINDER = """
@@ -80,14 +87,12 @@ RATES = [settings.RATE]
 exec(inspect.getsource(settings.rate))
 exec(open(FILE).read())
 RATE = max(*RATES, RATE, rate(), runpy.run_path(FILE)["RATE"])
-late = lambda: max(os.system(f"{sys.executable} {HERE}/tool.py") >> 8, os.system("sh tool.sh") >> 8)
 """
 
 
-def test_a_queued_job_runs_the_submitted_text_of_every_module_and_script_at_every_start(tmp_path):
-    write(tmp_path, {"tool.py": "exit(1)", "tool.sh": "exit 1", "next.py": settings(1000)})
+def test_a_queued_job_runs_the_submitted_text_of_every_module_at_every_start(tmp_path):
+    write(tmp_path, {"next.py": settings(1000)})
     start = submitted(tmp_path, WITH_A_HOOK)
-    write(tmp_path, {"tool.py": "exit(100)", "tool.sh": "exit 100"})
     (tmp_path / "next.py").rename(tmp_path / "settings.py")
     assert start() == 4
     (tmp_path / "job.py").unlink()
@@ -97,24 +102,59 @@ def test_a_queued_job_runs_the_submitted_text_of_every_module_and_script_at_ever
 NAMES = "config.yaml", "configs/a.json", "a/b.env", "kv_cache.json", "corpus/mix.json", "configs/data/mix.json"
 
 
-def test_a_queued_job_has_the_files_that_were_there_with_their_texts(tmp_path):
-    write(tmp_path, dict.fromkeys(NAMES, "1") | {"corpus/part.bin": " " * 2_000_000, "moved/rate": "1", "other": "9"})
+def test_a_queued_job_has_the_texts_that_it_read_by_any_path(tmp_path):
+    write(tmp_path, dict.fromkeys(NAMES, "1") | {"corpus/part.bin": " " * 2_000_000, "other": "9"})
     (tmp_path / "current").symlink_to("config.yaml")
     text = f"""
-read = lambda: max(int(open(place + name).read()) for name in {(*NAMES, "current")} for place in ("", HERE + "/"))
-RATE, late = read() + os.path.exists("double") + len(os.listdir("configs")) - 2, read
-RATE *= int(open("moved/rate").read()) if os.path.exists("moved") else 1000
+read = lambda: max(int(open(place + name).read()) for name in {(*NAMES, "current")} for place in ("", ORIGINAL + "/"))
+RATE, late = read(), read
 """
     start = submitted(tmp_path, text)
-    write(tmp_path, dict.fromkeys([*NAMES, "double", "configs/new.json"], "1000"))
-    shutil.rmtree(tmp_path / "moved")
+    write(tmp_path, dict.fromkeys([*NAMES, "configs/new.json"], "1000"))
     (tmp_path / "current").unlink()
     (tmp_path / "current").symlink_to("other")
     assert start() == 4
 
 
+@pytest.mark.parametrize("looks", ["os.path.exists('configs/new')", "len(os.listdir('configs')) - 1"])
+def test_a_queued_job_is_refused_if_a_new_file_changes_its_program(looks, tmp_path):
+    write(tmp_path, {"configs/old": ""})
+    start = submitted(tmp_path, f"RATE = 1 + {looks}")
+    write(tmp_path, {"configs/new": ""})
+    assert "another program than when it was submitted" in start(exit_code=2)
+
+
+def test_a_queued_job_is_refused_if_a_file_that_it_read_is_gone(tmp_path):
+    write(tmp_path, {"moved/rate": "1"})
+    start = submitted(tmp_path, "ROW = int(open('moved/rate').read()) if os.path.exists('moved') else 9")
+    (tmp_path / "moved").rename(tmp_path / "elsewhere")
+    assert "moved/rate has changed since" in start(exit_code=2)
+
+
+def test_an_edit_does_not_reach_a_late_read_by_an_absolute_path(tmp_path):
+    write(tmp_path, {"rate": "1"})
+    start = submitted(tmp_path, "late = lambda: int(open(ORIGINAL + '/rate').read())")
+    write(tmp_path, {"rate": "100"})
+    assert "rate has changed since" in start(exit_code=1)
+    write(tmp_path, {"rate": "1"})
+    assert start() == 4
+
+
+def test_old_texts_are_not_trained_beside_the_new_files_of_their_folder(tmp_path):
+    write(tmp_path, {"shards/0": "1"})
+    start = submitted(tmp_path, "ROWS = [int(x.read_text()) for x in pathlib.Path('shards').iterdir()]")
+    write(tmp_path, {"shards/0": "2", "shards/1": "2"})
+    assert "shards/0 has changed since" in start(exit_code=2)
+
+
+def test_find_and_tar_see_the_large_files_beside_a_job(tmp_path):
+    write(tmp_path, {"large.bin": " " * 2_000_000})
+    text = """RATE = subprocess.check_output('find -type f', shell=True).count(b'large.bin')
+RATE *= len(subprocess.check_output('tar c large.bin | tar xO', shell=True)) // 2_000_000"""
+    assert submitted(tmp_path, text)() == 4
+
+
 PAST_THE_COPY = {
-    "by its absolute path": ("job/corpus/mix.json", "ORIGINAL + '/corpus/mix.json'"),
     "outside the project": ("other/model.toml", "HERE + '/../other/model.toml'"),
     "hidden": ("job/.env", "'.env'"),
     "in a folder of data": ("job/data/mix.json", "'data/mix.json'"),
@@ -133,17 +173,18 @@ def test_a_file_that_is_read_past_the_copy_must_stay_as_it_was(case, tmp_path, m
     assert start() == 4
 
 
-def test_a_new_loader_does_not_take_up_an_edit_by_the_originals_path(tmp_path):
+def test_a_new_loader_does_not_take_up_an_edit_by_an_absolute_path(tmp_path):
     text = """ROW = runpy.run_path(ORIGINAL + '/settings.py')['RATE']
 late = lambda: ROW if os.path.exists('died') else open('died', 'w').close() or os._exit(1)"""
-    with pytest.raises(AssertionError, match=r"settings\.py has changed since"):
-        sum_if_edited_while_running(tmp_path, text, tmp_path / "settings.py")
+    assert sum_if_edited_while_running(tmp_path, text, tmp_path / "settings.py") == 4
 
 
-def test_python_that_is_run_by_the_originals_path_must_stay_as_it_was(tmp_path):
-    start = submitted(tmp_path, "RATE = runpy.run_path(ORIGINAL + '/settings.py')['RATE']")
-    write(tmp_path, {"settings.py": settings(1000)})
-    assert "settings.py has changed since" in start(exit_code=2)
+def test_python_that_is_run_by_its_path_from_outside_the_project_must_stay_as_it_was(tmp_path, monkeypatch):
+    write(tmp_path, {"other/settings.py": settings(1), "job/.keep": ""})
+    monkeypatch.chdir(tmp_path / "job")
+    start = submitted(tmp_path / "job", "RATE = runpy.run_path('../other/settings.py')['RATE']")
+    write(tmp_path, {"other/settings.py": settings(1000)})
+    assert "other/settings.py has changed since" in start(exit_code=2)
 
 
 def test_data_that_is_made_anew_is_not_trained_with_the_copy_of_its_old_description(tmp_path):
@@ -168,17 +209,20 @@ def test_a_cache_beside_the_job_may_grow(tmp_path):
     assert start() == 4
 
 
-def test_settings_that_a_program_renders_come_from_the_submitted_template(tmp_path):
+def test_settings_that_a_program_renders_never_come_from_an_edited_template(tmp_path):
     write(tmp_path, {"rate.in": "1"})
     text = "os.system('cp rate.in rate$$; mv rate$$ rate.txt; date +%N > started.txt'); open('started.txt').read()"
     start = submitted(tmp_path, f"{text}; RATE = int(open('rate.txt').read())")
-    write(tmp_path, {"rate.in": "100"})
     assert start() == 4 and start(steps=5) == 5
+    write(tmp_path, {"rate.in": "100"})
+    assert "rate.in has changed since" in start(steps=6, exit_code=2)
 
 
-def test_a_script_that_a_late_batch_writes_is_run_as_written(tmp_path):
+def test_a_script_that_a_late_batch_rewrites_must_be_declared(tmp_path):
     write(tmp_path, {"tool.py": "exit(100)"})
     text = """late = lambda: os.system(f"echo 'exit(1)' > $$; mv $$ tool.py; {sys.executable} tool.py") >> 8"""
+    assert "tool.py has changed since" in submitted(tmp_path, text)(exit_code=1)
+    write(tmp_path, {".meshcutignore": "tool.py", "tool.py": "exit(100)"})
     assert submitted(tmp_path, text)() == 4 and (tmp_path / "tool.py").read_text() == "exit(1)\n"
 
 

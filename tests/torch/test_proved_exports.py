@@ -91,12 +91,6 @@ def test_an_adapter_on_a_base_in_16_bits_goes_alone(way):
     assert folder.names_a_base and not folder.refusal
 
 
-def test_an_adapters_card_does_not_name_the_projects_copy(tmp_path):
-    tiny("llama").save_pretrained(copied := f"{tmp_path}/meshcut-copies-1/job/files/home/ada/base")
-    card = job_of(lambda: lora(Model.from_pretrained(copied))).model_folder().files["README.md"]
-    assert b"base_model: /home/ada/base" in card and b"meshcut-copies" not in card
-
-
 def test_a_setting_that_one_step_does_not_show_keeps_the_base():
     tiny("llama").save_pretrained("base")
     folder = job_of(lambda: lora(Model.from_pretrained("base", max_position_embeddings=99))).model_folder()

@@ -12,7 +12,7 @@ from meshcut.errors import BadInput
 from meshcut.job.child import Child, Surroundings, ask_caller
 from meshcut.job.in_caller import imported_job, search_path_for
 from meshcut.project.code import JobCode
-from meshcut.project.entering import copy_of, original_of
+from meshcut.project.entering import real_path
 from meshcut.project.modules import own_modules
 from meshcut.sharding import Mesh
 from meshcut.system import orphans, processes
@@ -48,7 +48,7 @@ class JobFile:
     def named(path: str | os.PathLike[str], steps: int = 0) -> "JobFile":
         """Returns the file at a path, unless it is the one that is making the call as it is loaded."""
         processes.open_standard_streams()
-        here, real = Surroundings.here(), original_of(os.path.realpath(path))
+        here, real = Surroundings.here(), os.path.realpath(path)
         if real in (outer := here.environment.get(_OUTER_JOBS_VARIABLE, "").splitlines()):
             raise BadInput(f'{path} names itself as a job when it is run. Put that under `if __name__ == "__main__":`.')
         environment = here.environment | {_OUTER_JOBS_VARIABLE: "\n".join([*outer, real])}
@@ -97,8 +97,8 @@ class Vetting:
 
         if last_loaded and not self.is_done:
             self.is_done = True
-            found = own_modules(copy_of(last_loaded[0][0].path))
-            files = {name: original_of(os.path.realpath(file)) for name, file in found.items()}
+            found = own_modules(real_path(last_loaded[0][0].path))
+            files = {name: os.path.realpath(file) for name, file in found.items()}
             # As a pickle, the caller need not import JAX to pass it on.
             if refusal := ask_caller("vet", files, pickle.dumps(last_loaded[0])):
                 raise refusal

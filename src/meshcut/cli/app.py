@@ -20,7 +20,6 @@ import typer
 from meshcut import __version__
 from meshcut.cli.flag_groups import set_parameters
 from meshcut.errors import DoesNotFit, IgnoredAnnotation, MeshcutError, naming_other_encodings
-from meshcut.project.mirror import as_shown
 from meshcut.rpc import trust
 from meshcut.storage.kinds import refuse_url, rehearse
 from meshcut.support.logs import show_logs
@@ -124,7 +123,7 @@ def run_command() -> None:
         with naming_other_encodings():
             app()
     except MeshcutError as error:
-        print(as_shown(str(error)), file=sys.stderr)
+        print(error, file=sys.stderr)
         if isinstance(error, DoesNotFit) and "--json" in sys.argv:
             print(json.dumps({"fits": False}))
         sys.exit(error.exit_code)

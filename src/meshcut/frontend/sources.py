@@ -14,7 +14,6 @@ from typing import Any
 from jax.extend.source_info_util import new_name_stack
 
 from meshcut.ir.graph import Frame, Phase, Source
-from meshcut.project.mirror import as_shown
 from meshcut.project.own_code import is_model_file
 
 _TRANSPOSE = new_name_stack().transform("transpose").stack[0]
@@ -54,7 +53,7 @@ def model_frames(traceback: Any) -> tuple[Frame, ...]:
         if is_model_file(code.co_filename):
             if frames and _only_forwards(code):
                 continue
-            frames.append(Frame(as_shown(code.co_filename), _line(code, offset), code.co_qualname))
+            frames.append(Frame(code.co_filename, _line(code, offset), code.co_qualname))
         elif frames and code.co_filename.startswith(_CALLERS):
             break
     return tuple(frames[::-1])

@@ -2,6 +2,7 @@
 
 definition.py         defines a job, and the names of its leaves
 load.py               runs a job file, and calls its `build`; in_caller.py imports it into the user's own process
+top_seeds.py          has the seeds at the top of such a file hold for each `open`
 guarded_imports.py    keeps a stranger's modules from the job, and guarded_reads.py a stranger's files
 child.py              gives a job file a fresh process, when it is named from Python
 jax_settings.py       passes the caller's settings of JAX on to that process and to batch loaders

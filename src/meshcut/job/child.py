@@ -33,7 +33,6 @@ from typing import Any, TypeVar
 
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.jax_settings import JaxSettings, callers_settings, current_jax_settings, set_jax_settings
-from meshcut.project.mirror import as_shown
 from meshcut.system.descriptors import process_handle
 from meshcut.system.stop_signals import STOP_SIGNALS, signals_to_take
 
@@ -280,7 +279,7 @@ class _Caller(logging.Handler):
         """The caller gets the nearest category that it need not import the job's code for."""
         if os.getpid() != self._pid or not self.is_in_call:
             return self._show_warning(text, category, file, line, *rest, **more)
-        self.send("warning", str(text), _known_base(category), as_shown(file), line)
+        self.send("warning", str(text), _known_base(category), file, line)
 
     def on_signal(self, number: int, _: object) -> None:
         if self.is_in_call and os.getpid() == self._pid:
@@ -331,7 +330,7 @@ def _outcome_of(function: Callable[[], object], caller: _Caller) -> tuple[object
                 with contextlib.suppress(OSError, ValueError):
                     stream.flush()
     except BaseException as error:
-        return "raised", _portable(error), as_shown("\n" + "".join(traceback.format_exception(error)))
+        return "raised", _portable(error), "\n" + "".join(traceback.format_exception(error))
 
 
 def _portable(error: BaseException) -> BaseException:
@@ -340,7 +339,7 @@ def _portable(error: BaseException) -> BaseException:
         if _known_base(type(error)) is type(error):
             pickle.loads(_pickled(error))
             return error
-    return RuntimeError(as_shown(f"{type(error).__name__}: {error}"))
+    return RuntimeError(f"{type(error).__name__}: {error}")
 
 
 def _known_base(kind: type) -> type:

@@ -18,7 +18,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from meshcut.project.entering import copy_of, original_of
+from meshcut.project.entering import real_path
 from meshcut.storage.permissions import (
     TRUSTED_VARIABLE,
     belongs_to_a_stranger,
@@ -47,13 +47,13 @@ def guard_imports(job_file: str) -> None:
     _GuardedFinder.trusts_colleagues = not exposure(job_file)
     _install_hook()
     # An earlier look may have left Python's own finder.
-    sys.path_importer_cache.pop(str(Path(copy_of(job_file)).resolve().parent), None)
+    sys.path_importer_cache.pop(os.path.dirname(real_path(job_file)), None)
 
 
 def is_in_chosen_folder(path: str) -> bool:
     """Returns whether a file is in a folder from which the user runs code, with no public directory in between."""
     chosen = _chosen or set(map(os.path.abspath, sys.path))
-    for folder in Path(original_of(path)).parents:
+    for folder in Path(os.path.abspath(path)).parents:
         if not folder.is_dir() or is_public(folder):
             return False
         if str(folder) in chosen:
@@ -64,15 +64,15 @@ def is_in_chosen_folder(path: str) -> bool:
 @functools.cache
 def _install_hook() -> None:
     for entry in sys.path:
-        if os.path.isdir(folder := original_of(entry)) and is_public(Path(folder)):
+        if os.path.isdir(folder := os.path.abspath(entry)) and is_public(Path(folder)):
             for name in (entry, folder):
                 sys.path_importer_cache.pop(name, None)
         else:
             _chosen.add(folder)
 
     def finder_for(folder: str) -> Any:
-        entries = set(map(original_of, sys.path))
-        place = Path(original_of(folder))
+        entries = set(map(os.path.abspath, sys.path))
+        place = Path(os.path.abspath(folder))
         if next((str(each) for each in (place, *place.parents) if str(each) in entries), None) in _chosen:
             raise ImportError("Python's own finders serve this folder")
         if os.path.isfile(folder) and not _GuardedFinder.objection(folder):
@@ -81,11 +81,11 @@ def _install_hook() -> None:
         if archive and not _GuardedFinder.objection(str(archive)):
             with contextlib.suppress(ImportError):
                 return zipimport.zipimporter(folder)
-        return _GuardedFinder(copy_of(folder), *_LOADERS)
+        return _GuardedFinder(folder, *_LOADERS)
 
     def is_safe(entry: str) -> bool:
-        return original_of(entry) in _chosen or not (
-            is_open_to_strangers(original_of(entry)) or _GuardedFinder.objection(entry)
+        return os.path.abspath(entry) in _chosen or not (
+            is_open_to_strangers(os.path.abspath(entry)) or _GuardedFinder.objection(entry)
         )
 
     def discover(cls: type, /, **query: Any) -> Any:

@@ -15,7 +15,6 @@ from typing import Any
 
 from meshcut.errors import BadInput
 from meshcut.job.guarded_imports import is_in_chosen_folder
-from meshcut.project.entering import original_of
 from meshcut.storage.permissions import TRUSTED_VARIABLE, is_trusted, refuse_if_exposed
 
 _refusals: dict[object, list[BadInput]] = {}
@@ -86,7 +85,7 @@ def check_read(name: Any) -> None:
         found, path = os.stat(name), os.path.join(os.getcwd(), os.fsdecode(name))
         has_data = stat.S_ISFIFO(found.st_mode) or (stat.S_ISREG(found.st_mode) and found.st_size)
         if has_data and not _has_only_trusted_owners(path, found.st_uid):
-            refuse_if_exposed(original_of(path))
+            refuse_if_exposed(os.path.abspath(path))
     except (OSError, TypeError, ValueError):  # The call itself reports it.
         return
     except BadInput as refusal:

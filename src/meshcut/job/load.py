@@ -5,7 +5,7 @@ import inspect
 import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -18,9 +18,9 @@ from meshcut.job.definition import Job
 from meshcut.job.guarded_imports import guard_imports
 from meshcut.job.guarded_reads import check_read
 from meshcut.job.target_devices import as_target
+from meshcut.job.top_seeds import noting_generators
 from meshcut.job.user_code import user_code
 from meshcut.project import entering
-from meshcut.project.mirror import as_shown
 from meshcut.project.packing import require_job_file
 from meshcut.system.garbage import count_all_as_old, without_garbage_collection
 
@@ -45,20 +45,20 @@ last_loaded: list[tuple[JobSpec, dict[str, int]]] = []
 def load_job(spec: JobSpec, mesh: Mapping[str, int]) -> Job:
     """Returns the job that the file's `build` makes for this mesh. Raises BadInput if that fails in any way.
 
-    The file is the one in the project's copy, if this process has a copy.
+    The file's text is the one in the project's copy, if this process has a copy.
     """
-    require_job_file(file := entering.copy_of(spec.path))
+    file, source = Path(entering.real_path(spec.path)), read_job_file(spec.path)
     guard_imports(spec.path)
     for value in spec.settings.values():
         check_read(str(value))
     note_autocasts()
     with as_target(spec.accelerator):
         if spec.is_imported:
-            build = _build_of(import_job(file))
+            build = _build_of(import_job(spec.path))
         else:
-            build = _build_function(Path(file).resolve(), read_job_file(file), spec.accelerator)
+            build = _build_function(file, source, spec.accelerator)
         _check_settings(build, spec)
-        with user_code(f"running build() of {Path(file).resolve().name}"):
+        with user_code(f"running build() of {file.name}"):
             job = Job.like(build(mesh=dict(mesh), **spec.settings), mesh)
     last_loaded[:] = [(spec, dict(mesh))]
     return job
@@ -69,7 +69,7 @@ def import_job(path: str) -> ModuleType:
     if module := in_caller.imported_job(path):
         return module
     file = Path(path).resolve()
-    module = _run_as_module(file, read_job_file(path))
+    module = noting_generators(partial(_run_as_module, file, read_job_file(path)))
     if sys.modules.get(file.stem) is not module:
         in_caller.nameless[str(file)] = module
     return module
@@ -77,9 +77,10 @@ def import_job(path: str) -> ModuleType:
 
 def read_job_file(path: str) -> bytes:
     """Returns the text of a job file, or raises BadInput."""
-    require_job_file(file := entering.copy_of(path))
+    if not entering.is_copied(path):
+        require_job_file(path)
     try:
-        return Path(file).read_bytes()
+        return Path(entering.real_path(path)).read_bytes()
     except OSError as error:
         raise BadInput(f"Cannot read the job file {path}: {error.strerror}. Check its permissions.") from None
 
@@ -95,7 +96,7 @@ def _run_as_module(path: Path, source: bytes) -> ModuleType:
     name = path.stem
     module_spec = importlib.util.spec_from_file_location(name, path)
     if not module_spec or not module_spec.loader:
-        raise BadInput(f"{as_shown(str(path))} is not a Python file. A job is a .py file that defines build(mesh).")
+        raise BadInput(f"{path} is not a Python file. A job is a .py file that defines build(mesh).")
     module = importlib.util.module_from_spec(module_spec)
     sys.path.insert(0, str(path.parent))
     # Dataclasses look their module up by name. A job called random.py must not displace the real one.
@@ -116,7 +117,7 @@ def _build_of(module: ModuleType) -> Callable[..., Any]:
     """Returns the `build` of a job's module, or raises BadInput."""
     build: Callable[..., Any] | None = getattr(module, "build", None)
     if not callable(build):
-        path = as_shown(str(module.__file__))
+        path = module.__file__
         raise BadInput(f"{path} has no build function. Define build(mesh, **settings), returning a meshcut.Job.")
     return build
 

@@ -8,7 +8,6 @@ from meshcut.data.placing import making, own_block
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.guarded_reads import guarding_reads
 from meshcut.project import entering
-from meshcut.project.mirror import as_shown
 from meshcut.project.own_code import installed_path, is_model_file
 
 _MOST_LINES = 8
@@ -22,14 +21,13 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
     """Raises any exception in the block again as BadInput, with the last frames of model code and the `remedy`.
 
     `doing` completes the sentence "While ...", as in "tracing step". Meshcut's own errors pass through.
-    The block runs in the project's copy, if this process has one, and messages name the originals.
+    The block runs with the project's copy, if this process has one.
     """
     try:
         # This thread takes part in no other thread's batch.
         with making(own_block()), entering.inside(), guarding_reads():
             yield
-    except MeshcutError as error:
-        error.args = tuple(as_shown(each) if isinstance(each, str) else each for each in error.args)
+    except MeshcutError:
         raise
     except (Exception, SystemExit) as error:
         raise BadInput("\n".join(filter(None, [describe_error(error, doing), remedy]))) from error
@@ -40,15 +38,10 @@ def describe_error(error: BaseException, doing: str) -> str:
     places = describe_frames(traceback.extract_tb(error.__traceback__))
     if isinstance(error, SyntaxError):
         places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
-    if isinstance(error, FileNotFoundError) and entering.is_in_another_copy(str(error.filename)):
-        places.append(
-            "The job has stored that path from an earlier copy of its project, which is gone. Delete what it has "
-            "stored, and have it store paths that are relative to its folder."
-        )
     # The text must fit in a message, and may quote a file's name that is not UTF-8.
     text = str(error).strip()[:_MOST_CHARACTERS].encode(errors="backslashreplace").decode()
     reason = text.splitlines()[:_MOST_LINES]
-    return as_shown("\n".join([f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places]))
+    return "\n".join([f"While {doing}, {type(error).__name__}: " + "\n".join(reason), *places])
 
 
 def describe_frames(stack: Iterable[traceback.FrameSummary]) -> list[str]:
@@ -57,6 +50,6 @@ def describe_frames(stack: Iterable[traceback.FrameSummary]) -> list[str]:
     own = [index for index, frame in enumerate(frames) if not installed_path(frame.filename)][-_MOST_FRAMES:]
     in_libraries = range(own[-1] + 1 if own else 0, len(frames))[-_MOST_FRAMES:]
     return [
-        f"  {installed_path(frame.filename) or as_shown(frame.filename)}:{frame.lineno}, in {frame.name}:  {frame.line}"
+        f"  {installed_path(frame.filename) or frame.filename}:{frame.lineno}, in {frame.name}:  {frame.line}"
         for frame in (frames[index] for index in (*own, *in_libraries))
     ]

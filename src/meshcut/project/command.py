@@ -1,48 +1,35 @@
 """Takes a command's copy of its job's project, completes it once the job is built, and gives it to other processes."""
 
-import atexit
 import contextlib
 import hashlib
-import logging
 import os
 import sys
-import time
-import warnings
 from collections.abc import Iterator
-from pathlib import Path
-from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from meshcut.errors import BadInput
-from meshcut.project import entering, packing, unpacking
-from meshcut.project.code import JobCode, Kind, digest_of
-from meshcut.project.mirror import Mirror, as_shown
+from meshcut.project import entering, packing
+from meshcut.project.code import Entry, JobCode, Kind, digest_of, digest_of_file
+from meshcut.project.copy import ChangedMeanwhile, Copy
 from meshcut.project.modules import own_modules
-from meshcut.project.outside import Reads, refuse_changes
-from meshcut.system.threads import start_helper
-
-logger = logging.getLogger(__name__)
-
-COPY_VARIABLE = "MESHCUT_COPY"
-"""The folder of the command's copy, for a batch loader that starts before there is a program."""
-GIVE_BACK_EVERY_S = 20.0
+from meshcut.project.reads import Reads, refuse_changes
 
 _commands: list["CommandsCopy"] = []
-_for_good = contextlib.ExitStack()
 
 
 class CommandsCopy:
-    """The copy in which a command builds its job."""
+    """The copy with which a command builds its job."""
 
-    def __init__(self, code: JobCode, presence: entering.Presence, reads: Reads) -> None:
-        self._code, self._presence, self._reads = code, presence, reads
-        self._is_complete = bool(code.hash)
+    def __init__(self, presence: entering.Presence) -> None:
+        self._presence, self._copy, self._reads = presence, presence.copy, Reads(presence.copy)
+        if not self._copy.code.is_complete:
+            presence.opening.listeners.append(self._reads.on_event)
 
     def refuse_changes(self) -> None:
-        """Raises BadInput if a file that a submitted job has read past its copy is not as it was."""
-        refuse_changes(self._presence.mirror, self._code.outside)
+        """Raises BadInput if a file that a submitted job has read from outside its copy is not as it was."""
+        refuse_changes(self._copy, self._copy.code.outside)
 
     def complete(self) -> JobCode:
         """Returns the copy with all that this process has learnt from building the job.
@@ -50,134 +37,123 @@ class CommandsCopy:
         The job may have led Python to modules outside the project, whose folders are copied now. A copy that was
         submitted is complete, and stays as it is.
         """
-        give_back(mirror := self._presence.mirror)
-        if self._is_complete:
-            return replace(self._code, written=tuple(sorted(filter(str.isprintable, mirror.all_written()))))
+        copy = self._copy
+        if copy.code.is_complete:
+            return replace(copy.code, written=_printable(copy.all_written()))
         with entering.inside():
-            found = own_modules(entering.copy_of(self._code.job_file))
-        files = {name: mirror.outer(os.path.realpath(file)) for name, file in found.items()}
-        modules = {name: file for name, file in files.items() if file not in self._reads.written and file.isprintable()}
-        code = self._code = self._with_folders_of(modules)
-        texts = {entry.path: entry.content for entry in code.entries if entry.kind is Kind.FILE}
-        for file, digest in self._presence.finder.from_outside.items():
-            if file in texts and hashlib.sha256(texts[file]).digest() != digest and file not in self._reads.written:
-                raise BadInput(f"{file} was edited while the job was being built. Run the command again.")
-        sources = [texts[code.job_file], *(texts.get(file) or _text_of(file) for _, file in sorted(modules.items()))]
-        written = mirror.all_written()
-        read = sorted(texts[path] for path in self._reads.copied - written if path in texts and path[-3:] != ".py")
+            found = {name: copy.resolved(file) for name, file in own_modules(copy.code.job_file).items()}
+        modules = {name: file for name, file in found.items() if file not in self._reads.written and file.isprintable()}
+        self._add_folders_of(set(modules.values()))
+        code, files, written = copy.code, copy.files, copy.all_written()
+        sources = [code.job_file, *(file for _, file in sorted(modules.items()))]
+        digests = [files[file].digest if file in files else digest_of_file(file) for file in sources]
+        read = sorted(files[path].digest for path in self._reads.copied - written if not path.endswith(".py"))
         return replace(
-            code,
-            modules={name: file for name, file in modules.items() if file in texts},
-            hash=hashlib.blake2b(msgspec.msgpack.encode(sources), digest_size=8).hexdigest(),
+            code.with_entries(map(self._as_kept, code.entries)),
+            modules={name: file for name, file in modules.items() if file in files},
+            hash=hashlib.blake2b(msgspec.msgpack.encode(digests), digest_size=8).hexdigest(),
             read_hash=digest_of(msgspec.msgpack.encode(read)),
-            written=tuple(sorted(filter(str.isprintable, written))),
-            outside=self._reads.outside(code, texts.keys() & self._presence.finder.from_outside),
+            written=_printable(written),
+            outside=self._reads.outside(),
         )
 
-    def _with_folders_of(self, modules: dict[str, str]) -> JobCode:
-        copied, ignored = {entry.path for entry in self._code.entries if entry.kind is Kind.FILE}, packing.Ignored()
-        folders = {os.path.dirname(file) for file in set(modules.values()) - copied if file not in ignored}
-        folders -= {os.path.dirname(path) for path in copied}
-        return packing.extend(self._code, sorted(folders)) if folders else self._code
+    def with_program(self, hardware: str, program_hash: str) -> JobCode:
+        """Returns the complete copy. It raises BadInput if that was submitted, and has given another program then.
+
+        The job sees the disk's names, and its data, so either may have changed the program. NumPy rounds constants by
+        the processor, so programs are compared only for the same `hardware`.
+        """
+        code = self.complete()
+        entering.building.clear()
+        if code.program_hashes.get(hardware, program_hash) != program_hash:
+            raise BadInput(
+                "The job builds another program than when it was submitted. It may look for a file that has come or "
+                "gone since, take a size from data that has changed, or draw a constant with no seed.\nSubmit it again."
+            )
+        return replace(code, program_hashes={hardware: program_hash})
+
+    def _as_kept(self, entry: Entry) -> Entry:
+        """The archive keeps the texts of Python and of what the job has read.
+
+        A folder that the job lists may gain files that belong with newer texts, so its files must stay as they are.
+        """
+        folder = os.path.dirname(entry.path)
+        is_listed = folder in self._reads.listed and folder not in map(os.path.realpath, sys.path)
+        is_kept = entry.path.endswith(".py") or (entry.path in self._reads.copied and not is_listed)
+        return entry.without_text() if entry.kind is Kind.TEXT and not is_kept else entry
+
+    def _add_folders_of(self, modules: set[str]) -> None:
+        copy, ignored = self._copy, packing.Ignored()
+        if missing := sorted(file for file in modules - copy.files.keys() if file not in ignored):
+            copy.update(packing.extend(copy.code, missing))
+            self._presence.share()
+        for path, digest in self._reads.digests.items():
+            file = copy.resolved(path)
+            if file in modules and copy.holds(file) and copy.files[file].digest != digest:
+                raise BadInput(f"{file} was edited while the job was being built. Run the command again.")
 
 
 @contextlib.contextmanager
 def copied(job_file: str, submitted: JobCode | None = None) -> Iterator[CommandsCopy]:
-    """Runs a block in which the job's code runs in a copy: the one that this command has, or else a new one."""
+    """Runs a block in which the job's code runs with a copy: the one that this command has, or else a new one."""
     if _commands:
         yield _commands[-1]
         return
-    code = submitted or packing.pack(job_file)
-    with contextlib.ExitStack() as stack:
-        mirror, lock = unpacking.unpack(code)
-        stack.callback(_release, mirror, lock, os.getpid())
-        _refuse_own_changes(mirror, code)
-        presence = stack.enter_context(entering.using(mirror))
-        stack.enter_context((reads := Reads(presence)).noted())
-        os.environ[COPY_VARIABLE] = mirror.place
-        stack.callback(os.environ.pop, COPY_VARIABLE, None)
-        _commands.append(copy := CommandsCopy(code, presence, reads))
-        stack.callback(_commands.pop)
-        yield copy
+    with entering.using(Copy(submitted or packing.pack(job_file))) as presence:
+        _refuse_own_changes(presence.copy)
+        presence.share()
+        entering.building.set()
+        _commands.append(copy := CommandsCopy(presence))
+        try:
+            yield copy
+        finally:
+            _commands.pop()
+            entering.building.clear()
 
 
 def copy_for_good(job_file: str, submitted: JobCode | None = None) -> CommandsCopy:
-    """Gives a process that is there for one job its copy. That outlasts the job's own exit handlers."""
-    atexit.register(_for_good.close)
-    _show_own_paths()
-    return _for_good.enter_context(copied(job_file, submitted))
+    """Gives a process that is there for one job its copy."""
+    return entering.for_good(copied(job_file, submitted))
 
 
 def move_in(code: JobCode) -> None:
-    """Has this process, which only builds the job and makes its batches, live in a copy from now on."""
+    """Has this process, which only builds the job and makes its batches, use a copy from now on."""
     if _commands:
         return
     presence = entering.current()
-    if not (presence and presence.mirror.identity == code.identity):
-        _live_in(unpacking.unpack(code)[0])
-    presence = entering.current()
-    assert presence
-    presence.mirror.modules = code.modules
-    _refuse_own_changes(presence.mirror, code)
+    if presence and presence.copy.code.identity == code.identity:
+        presence.copy.update(code)
+    else:
+        presence = _stay_inside(Copy(code))
+    presence.share()
+    _refuse_own_changes(presence.copy)
 
 
 def move_in_early() -> str | None:
     """Does the same with the copy of the command that has started this process, and returns its identity."""
-    if not (held := unpacking.hold(os.environ.get(COPY_VARIABLE, ""))):
-        return None
-    _live_in(held[0])
-    return held[0].identity
+    copy = entering.shared_copy(shares_refusals=False)
+    return _stay_inside(copy).copy.code.identity if copy else None
 
 
-def give_back(mirror: Mirror) -> None:
-    """Passes on what other programs have written into a copy. Whoever clears the copy tries again, and reports."""
-    try:
-        mirror.give_back()
-    except OSError as error:
-        logger.info("What the job has written stays in %s for now: %s", mirror.prefix, error)
+def needs_a_new_process() -> bool:
+    """Tells whether this process has been refused a file whose text a new one would be given."""
+    presence = entering.current()
+    return presence is not None and isinstance(presence.copy.refusal, ChangedMeanwhile)
 
 
-def _refuse_own_changes(mirror: Mirror, code: JobCode) -> None:
-    """Data may change while a job runs, since its batches are compared. Its code and its settings may not."""
-    own = (path for path in code.outside if path.endswith(".py") or path in mirror.stamps)
-    refuse_changes(mirror, {path: code.outside[path] for path in own})
-
-
-def _live_in(mirror: Mirror) -> None:
-    def give_back_steadily() -> None:
-        while True:
-            time.sleep(GIVE_BACK_EVERY_S)
-            give_back(mirror)
-
-    atexit.register(_for_good.close)
-    _show_own_paths()
-    presence = _for_good.enter_context(entering.using(mirror))
+def _stay_inside(copy: Copy) -> entering.Presence:
+    presence = entering.for_good(entering.using(copy))
     presence.go_in()
-    start_helper("give-back", give_back_steadily)
+    return presence
 
 
-def _release(mirror: Mirror, lock: int, owner: int) -> None:
-    if os.getpid() == owner:  # A process that the job has forked may run the exit handlers too.
-        give_back(mirror)
-        os.close(lock)
-        unpacking.clear_unused(Path(mirror.place).parent)
+def _refuse_own_changes(copy: Copy) -> None:
+    """Data may change while a job runs, since its batches are compared. Its code may not, and no setting may go."""
+    refuse_changes(copy, {path: digest for path, digest in copy.code.outside.items() if path.endswith(".py")})
+    for path in (os.fsdecode(name) for name, stamp in copy.at_start.items() if not stamp and copy.code.is_complete):
+        if path in copy.files and copy.files[path].kind is Kind.TEXT:
+            copy.refuse_if_changed(path, "It is missing, and the job may look for it before reading it")
 
 
-def _text_of(file: str) -> bytes:
-    with contextlib.suppress(OSError):
-        return Path(file).read_bytes()
-    return b""
-
-
-def _show_own_paths() -> None:
-    """Has warnings and uncaught exceptions name the user's files."""
-    format_warning = warnings.formatwarning
-
-    def show_exception(_: Any, error: BaseException, __: Any) -> None:
-        import traceback
-
-        print(as_shown("".join(traceback.format_exception(error))), end="", file=sys.stderr)
-
-    warnings.formatwarning = lambda *given, **more: as_shown(format_warning(*given, **more))
-    if sys.excepthook is sys.__excepthook__:
-        sys.excepthook = show_exception
+def _printable(paths: set[str]) -> tuple[str, ...]:
+    return tuple(sorted(filter(str.isprintable, paths)))

@@ -1,34 +1,41 @@
-"""Has this process run a job's code in the copy of its project.
+"""Has this process run a job's code with the copy of its project.
 
-While that code runs, the working directory, `sys.executable`, PATH and PYTHONPATH lead into the copy. A command goes
-back out in between, so the paths in its flags mean what the user has typed. A batch loader stays inside.
+While that code runs, the working directory is the job's, and PYTHONPATH leads the Pythons that it starts to the copy. A
+command goes back out in between, so the paths in its flags mean what the user has typed. A batch loader stays inside.
 """
 
 import atexit
 import contextlib
-import glob
 import os
-import shutil
-import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any, TypeVar
 
-from meshcut.project.imports import CopyFinder
-from meshcut.project.listings import listed_as_originals
-from meshcut.project.mirror import Mirror, as_shown
-from meshcut.project.writes import Writes
+import msgspec
+
+from meshcut.project.code import JobCode, Stamp
+from meshcut.project.copy import Copy
+from meshcut.project.opening import PROGRAM_EVENTS, Opening
+from meshcut.project.watch import Watch
+from meshcut.system.descriptors import memory_file, path_of
+
+T = TypeVar("T")
+
+COPY_VARIABLE = "MESHCUT_COPY"
+"""Where the processes that this one starts can read its copy: the job's Pythons, and a batch loader that is early."""
+_AT_START = str(Path(__file__).with_name("at_start"))
 
 
 class Presence:
     """This process's use of a copy."""
 
-    def __init__(self, mirror: Mirror) -> None:
-        self.mirror, self.finder = mirror, CopyFinder(mirror)
-        self.declared_data: set[str] = set()
-        """The folders and files that the job has named as tokens or weights."""
-        self._lock, self._depth = threading.RLock(), 0
-        self._jobs_directory = mirror.inner(mirror.home)
+    def __init__(self, copy: Copy, at_the_end: contextlib.ExitStack) -> None:
+        self._at_the_end = at_the_end
+        self.copy, self.opening, self._watch = copy, Opening(copy, lambda: self.is_inside), Watch(copy)
+        self.opening.listeners.append(self._on_event)
+        self._lock, self._depth, self._calls = threading.RLock(), 0, 0
+        self._jobs_directory = copy.home
         self._way_out = contextlib.ExitStack()
 
     @property
@@ -36,10 +43,10 @@ class Presence:
         """Whether the job's code may be running."""
         return self._depth > 0
 
-    def go_in(self) -> None:
-        """Enters the copy, unless this process is inside already."""
+    def go_in(self, keeps_surroundings: bool = False) -> None:
+        """Takes on the job's surroundings, unless this process has them already."""
         with self._lock:
-            if not self._depth:
+            if not self._depth and not keeps_surroundings:
                 self._change_surroundings()
             self._depth += 1
 
@@ -52,29 +59,56 @@ class Presence:
                     self._jobs_directory = os.getcwd()
                 self._way_out.close()
 
+    @contextlib.contextmanager
+    def call(self) -> Iterator[None]:
+        """Runs a block of the job's code. A refusal takes the place of whatever the block has made of it."""
+        with self._lock:
+            self.go_in()
+            self._calls += 1
+            if self._calls == 1 and building.is_set():
+                self._watch.for_compiled_code()
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._calls -= 1
+                self.go_out()
+                try:
+                    self._watch.check()
+                finally:
+                    if not self._calls:
+                        self._watch.close()
+            self.copy.raise_refusal()
+
+    def share(self) -> None:
+        """Offers the copy, as it is now, to the processes that this one starts from now on."""
+        with open(file := memory_file("project"), "wb", closefd=False) as stream:
+            stream.write(msgspec.msgpack.encode((self.copy.code, self.copy.at_start, self.copy.refusals_file)))
+        self._at_the_end.callback(os.close, file)
+        _set_until(self._at_the_end, COPY_VARIABLE, path_of(file))
+
+    def _on_event(self, event: str, _: tuple[Any, ...]) -> None:
+        if event in PROGRAM_EVENTS:
+            self._watch.for_a_program()
+
     def _change_surroundings(self) -> None:
-        mirror, way_out = self.mirror, self._way_out
-        way_out.callback(os.close, here := os.open(".", os.O_PATH))
-        way_out.callback(os.fchdir, here)
+        self._way_out.callback(os.close, here := os.open(".", os.O_PATH))
+        self._way_out.callback(os.fchdir, here)
         os.chdir(self._jobs_directory)
-        python = os.path.join(mirror.place, "python", "bin", "python")
-        entries = os.environ.get("PYTHONPATH", "").split(os.pathsep)
-        variables = {
-            "PWD": self._jobs_directory,
-            "PYTHONPATH": os.pathsep.join(each and (mirror.copy_of(each) or each) for each in entries),
-        }
-        is_active = os.path.dirname(shutil.which("python3") or "") == os.path.dirname(sys.executable)
-        own = [*[os.path.dirname(python)] * is_active, os.path.join(mirror.place, "bin")]
-        variables["PATH"] = os.pathsep.join([*own, os.environ.get("PATH", os.defpath)])
-        for name, value in variables.items():
-            if name in os.environ:
-                way_out.callback(_put_back, name, value, os.environ[name])
-                os.environ[name] = value
-        way_out.callback(_use_python, sys.executable)
-        _use_python(python)
+        entries = [each for each in os.environ.get("PYTHONPATH", "").split(os.pathsep) if each != _AT_START]
+        _set_until(self._way_out, "PYTHONPATH", os.pathsep.join([_AT_START, *(entries if any(entries) else [])]))
 
 
 _present: list[Presence] = []
+_for_good = contextlib.ExitStack()
+building = threading.Event()
+"""Is set while a command or a batch loader builds the job and makes its first batch. See watch.py."""
+
+
+def for_good(block: contextlib.AbstractContextManager[T]) -> T:
+    """Enters a block that lasts as long as this process, and outlasts the job's own exit handlers."""
+    atexit.register(_for_good.close)
+    return _for_good.enter_context(block)
 
 
 def current() -> Presence | None:
@@ -83,94 +117,75 @@ def current() -> Presence | None:
 
 
 @contextlib.contextmanager
-def using(mirror: Mirror) -> Iterator[Presence]:
-    """Runs a block in which imports come from a copy, writes go to its originals, and `inside` enters it."""
-    presence = Presence(mirror)
-    writes = Writes(mirror, lambda: presence.is_inside)
-    with presence.finder.installed(), writes.installed(), listed_as_originals(mirror):
+def using(copy: Copy) -> Iterator[Presence]:
+    """Runs a block in which Python source comes from a copy, and `inside` enters it."""
+    with contextlib.ExitStack() as stack:
+        presence = Presence(copy, stack)
+        stack.enter_context(presence.opening.installed())
         _present.append(presence)
-        try:
-            yield presence
-        finally:
-            _present.remove(presence)
+        stack.callback(_present.remove, presence)
+        yield presence
 
 
-@contextlib.contextmanager
-def inside() -> Iterator[None]:
-    """Runs a block of the job's own code, in the copy if there is one."""
-    if presence := current():
-        presence.go_in()
-    try:
-        yield
-    finally:
-        if presence:
-            presence.go_out()
+def inside() -> contextlib.AbstractContextManager[None]:
+    """Runs a block of the job's own code, with the copy if there is one."""
+    presence = current()
+    return presence.call() if presence else contextlib.nullcontext()
 
 
 def leave() -> None:
-    """Gives a process that lives in a copy its first surroundings back, so that it can start afresh."""
+    """Gives a process that stays inside its first surroundings back, so that it can start afresh."""
     while (presence := current()) and presence.is_inside:
         presence.go_out()
 
 
-def copy_of(path: str) -> str:
-    """Returns the path of a file in the copy, or its own if there is no copy or that lacks the file."""
+def real_path(path: str) -> str:
+    """Returns the real path of a job's file on this machine. The disk may lack a file that the copy has."""
     presence = current()
-    return (presence and presence.mirror.copy_of(path)) or path
+    return presence.copy.resolved(presence.copy.here(os.path.abspath(path))) if presence else os.path.realpath(path)
 
 
-def is_in_another_copy(path: str) -> bool:
-    """Tells whether a path lies in a copy that this process does not use."""
+def is_copied(path: str) -> bool:
+    """Tells whether this process has a copy with a job's file in it."""
     presence = current()
-    return as_shown(path) != path and not (presence and presence.mirror.holds(path))
-
-
-def original_of(path: str) -> str:
-    """Returns the absolute path of the original, for a path that may lie in the copy."""
-    presence = current()
-    return presence.mirror.outer(os.path.abspath(path)) if presence else os.path.abspath(path)
+    return presence is not None and real_path(path) in presence.copy.files
 
 
 def as_data(path: str) -> str:
-    """Returns the original of a path or pattern that the job has named as tokens or weights. Any other stays as it is.
+    """Returns a path or a pattern as it is, and notes that the job has named it as tokens or weights."""
+    if (presence := current()) and "://" not in path:
+        whole = os.path.abspath(os.path.expanduser(path))
+        presence.copy.declared_data.update((whole, os.path.realpath(whole)))
+    return path
 
-    Other machines and later commands read these too, when this copy is gone.
-    """
-    if not (presence := current()) or "://" in path:
-        return path
-    whole = os.path.abspath(os.path.expanduser(path))
-    presence.declared_data.add(outer := presence.mirror.outer(whole))
-    if outer == whole:
-        return path
-    # The copy and the originals must agree below the part of the path that is no pattern.
-    top = next(each for each in (Path(whole), *Path(whole).parents) if each.exists())
-    if presence.mirror.holds(real := os.path.realpath(top)):
-        presence.mirror.give_back(real)
-        pattern = os.path.relpath(whole, top) if top != Path(whole) else "*"
-        for match in glob.glob(pattern, root_dir=presence.mirror.outer(real), recursive=True):
-            for name in (Path(match), *Path(match).parents):
-                presence.mirror.refuse_if_deleted(os.path.normpath(os.path.join(real, name)))
-    return outer
+
+def shared_copy(shares_refusals: bool) -> Copy | None:
+    """Returns the copy of the process that has started this one, unless that process has ended."""
+    try:
+        encoded = Path(os.environ.get(COPY_VARIABLE, "")).read_bytes()
+        code, at_start, refusals_file = msgspec.msgpack.decode(encoded, type=tuple[JobCode, dict[bytes, Stamp], str])
+    except (OSError, msgspec.DecodeError):
+        return None
+    copy = Copy(code, at_start)
+    if shares_refusals:
+        copy.refusals_file = refusals_file
+    return copy
 
 
 def enter_as_started() -> None:
-    """Is called as the copy's own `python` starts. That keeps the directory and the variables which it was given."""
-    with contextlib.suppress(OSError):  # The copy is gone if its command has ended.
-        if not _present:
-            atexit.register(_for_good.close)
-            _for_good.enter_context(using(Mirror.at(os.path.dirname(sys.prefix))))._depth = 1
+    """Is called as a Python of the job's starts. That keeps the directory and the variables which it was given."""
+    if copy := shared_copy(shares_refusals=True):
+        for_good(using(copy)).go_in(keeps_surroundings=True)
 
 
-_for_good = contextlib.ExitStack()
+def _set_until(stack: contextlib.ExitStack, name: str, value: str) -> None:
+    """Sets a variable of the environment. Closing the stack restores it, unless the job has set it too."""
+    before = os.environ.get(name)
 
+    def restore() -> None:
+        if os.environ.get(name) == value:
+            del os.environ[name]
+            os.environ.update({} if before is None else {name: before})
 
-def _put_back(name: str, ours: str, before: str) -> None:
-    """Restores a variable, unless the job has set it."""
-    if os.environ.get(name) == ours:
-        os.environ[name] = before
-
-
-def _use_python(path: str) -> None:
-    sys.executable = path
-    if spawn := sys.modules.get("multiprocessing.spawn"):
-        spawn.set_executable(path)
+    stack.callback(restore)
+    os.environ[name] = value

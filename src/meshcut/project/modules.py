@@ -34,8 +34,7 @@ def modules_named_in(job_file: str, others: Mapping[str, str], skipped: set[str]
     while unread:
         importer, file = unread.pop()
         try:
-            with open(os.open(file, os.O_RDONLY | os.O_NONBLOCK), "rb") as source:
-                text = source.read()
+            text = Path(file).read_bytes()
         except OSError:  # Importing it will say so, if anyone does.
             found.pop(importer, None)
             continue

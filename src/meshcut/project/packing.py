@@ -1,8 +1,8 @@
-"""Chooses which of a project's names are copied, and which stay links to the originals.
+"""Chooses which of a project's names are copied. The others are data.
 
 The project is the job's folder, the working directory and the user's own folders on `sys.path`. Sizes and declarations
 decide what is data, and a file's name or use never does. The work is bounded, so a job may lie in a home folder: the
-walk goes outwards from those folders, and whatever it has not reached when the copy is full is a link too.
+walk goes outwards from those folders, and whatever it has not reached when the copy is full is data too.
 """
 
 import contextlib
@@ -13,21 +13,18 @@ import stat
 import sys
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from meshcut.errors import BadInput
-from meshcut.project.code import Entry, JobCode, Kind
-from meshcut.project.mirror import COPIES_FOLDER
+from meshcut.project.code import MOST_FILE_BYTES, Entry, JobCode, Kind, entry_of_file
+from meshcut.project.copy import IGNORE_FILE
 from meshcut.project.own_code import is_users_code, is_users_file
 from meshcut.storage.permissions import exposure, is_public, is_trusted, refuse_if_exposed
 from meshcut.support.builds import PACKAGE
 
-IGNORE_FILE = ".meshcutignore"
-MOST_FILE_BYTES = 1_000_000
-"""A larger file is data, unless it is Python."""
 DATA_FOLDER_BYTES, DATA_FOLDER_NAMES = 10_000_000, 2_000
 """A folder with no Python in it is data if it holds more than either."""
 MOST_BYTES, MOST_NAMES = 30_000_000, 10_000
@@ -54,9 +51,12 @@ def pack(job_file: str) -> JobCode:
     return packer.with_folders([] if is_meshcuts else [os.path.dirname(job), directory, *search_path])
 
 
-def extend(code: JobCode, folders: Iterable[str]) -> JobCode:
-    """Returns the copy with more folders. What it has already stays as it is."""
-    return _Packer(code).with_folders(folders)
+def extend(code: JobCode, modules: Sequence[str]) -> JobCode:
+    """Returns the copy with more modules, and with their folders. What it has already stays as it is."""
+    packer = _Packer(code)
+    for module in modules:
+        packer.add_child(module, 0)
+    return packer.with_folders(map(os.path.dirname, modules))
 
 
 def require_job_file(path: str) -> None:
@@ -77,8 +77,8 @@ class Ignored:
 
     def __init__(self) -> None:
         self._tests: dict[str, Callable[[str], bool] | None] = {}
-        self.named: list[str] = []
-        """The lines that are plain paths. Those get a link even if nothing is there yet."""
+        self._named: list[str] = []
+        """The lines that are plain paths. Unlike a pattern, one may lead out of its folder."""
 
     def __contains__(self, path: str) -> bool:
         """Tells whether a file in any folder above a path lists it. A folder's path ends with a slash."""
@@ -97,7 +97,7 @@ class Ignored:
         return not any(self._tests.values())
 
     def _is_named(self, path: str) -> bool:
-        return any(Path(path).is_relative_to(each) for each in self.named)
+        return any(Path(path).is_relative_to(each) for each in self._named)
 
     def _parse(self, file: str) -> Callable[[str], bool] | None:
         if not os.path.isfile(file) or exposure(file):
@@ -110,7 +110,7 @@ class Ignored:
         except (OSError, ValueError) as error:
             raise BadInput(f"Cannot read {file}: {error}. Give it lines as in a .gitignore, in UTF-8.") from None
         plain = (line.strip().strip("/") for line in lines if set(line).isdisjoint("#!*?[\\"))
-        self.named += [os.path.normpath(os.path.join(os.path.dirname(file), line)) for line in plain if line]
+        self._named += [os.path.normpath(os.path.join(os.path.dirname(file), line)) for line in plain if line]
         return spec.match_file
 
 
@@ -137,16 +137,11 @@ class _Packer:
                 self._add_folder_unless_data(folder, depth)
             elif folder.isprintable():
                 self._cut.add(folder)
-        for path in self._ignored.named:
-            if self._is_copied(os.path.dirname(path)) and path not in self._entries:
-                self._add(path, Kind.DATA)
         return replace(self._code, cut=tuple(sorted(self._cut))).with_entries(self._entries.values())
 
     def add_text(self, path: str) -> None:
-        with open(path, "rb") as file:
-            found, text = os.fstat(file.fileno()), file.read()
-        self._entries[path] = Entry(os.fsencode(path), Kind.FILE, text, found.st_mode & 0o777, found.st_mtime_ns)
-        self._bytes += len(text)
+        self._entries[path] = entry_of_file(path)
+        self._bytes += len(self._entries[path].content)
 
     def _add(self, path: str, kind: Kind, content: bytes = b"") -> None:
         self._entries[path] = Entry(os.fsencode(path), kind, content)
@@ -157,7 +152,7 @@ class _Packer:
     def _add_folder_unless_data(self, folder: str, depth: int) -> None:
         name = os.path.basename(folder)
         is_installed = not is_users_code(name, os.path.join(folder, "module.py"))
-        is_apart = name.startswith((".", COPIES_FOLDER)) or name == "node_modules"
+        is_apart = name.startswith(".") or name == "node_modules"
         if is_installed or is_apart or any(os.path.exists(os.path.join(folder, mark)) for mark in _NEVER_COPIED):
             return
         with contextlib.suppress(OSError):
@@ -170,18 +165,17 @@ class _Packer:
         try:
             with os.scandir(folder) as listing:
                 children = list(listing)
-        except OSError:  # It stays a link, through which the job can reach what the user can.
+        except OSError:
             return
-        self._add(folder, Kind.FOLDER, os.fsencode("/".join(child.name for child in children)))
+        self._add(folder, Kind.FOLDER)
         self._cut.discard(folder)
         self._ignored.read(folder)
         self._names += len(children)
         for child in sorted(children, key=lambda child: child.name):
             if child.name != "__pycache__" and child.path not in self._entries:
-                self._add_child(child.path, depth)
+                self.add_child(child.path, depth)
 
-    def _add_child(self, path: str, depth: int, is_linked_to: bool = False) -> None:
-        self._add(path, Kind.DATA)
+    def add_child(self, path: str, depth: int, is_linked_to: bool = False) -> None:
         with contextlib.suppress(OSError):
             found = os.lstat(path)
             is_folder = stat.S_ISDIR(found.st_mode)
@@ -192,11 +186,11 @@ class _Packer:
                     heapq.heappush(self._waiting, (depth, path))
                 elif is_linked_to or not is_public(Path(path).parent):  # The folders in /tmp are no one project.
                     heapq.heappush(self._waiting, (depth + 1, path))
-            elif self._is_strangers(path, found):  # The job is refused it as it would be refused the original.
+            elif self._is_strangers(path, found):  # The job is refused it if it reads it.
                 return
             elif stat.S_ISLNK(found.st_mode):
                 self._add_link(path, depth)
-            elif stat.S_ISREG(found.st_mode):
+            elif stat.S_ISREG(found.st_mode) and not _is_own_output(found):
                 self._add_file(path, found.st_size)
 
     def _add_link(self, path: str, depth: int) -> None:
@@ -204,7 +198,7 @@ class _Packer:
         if not exposure(path) and not target.startswith(("/proc/", "/sys/", "/dev/")):
             self._add(path, Kind.LINK, os.fsencode(target))
             if target not in self._entries and target != "/":
-                self._add_child(target, depth, is_linked_to=True)
+                self.add_child(target, depth, is_linked_to=True)
 
     def _add_file(self, path: str, size: int) -> None:
         has_room = size <= MOST_FILE_BYTES and self._other_bytes + size <= MOST_BYTES // 2
@@ -233,3 +227,10 @@ class _Packer:
                     elif child.is_file():
                         files.append(child)
         return room < 0 or sum(file.stat().st_size for file in files) > DATA_FOLDER_BYTES
+
+
+def _is_own_output(found: os.stat_result) -> bool:
+    """Tells whether a file is the log to which the shell has redirected this command."""
+    with contextlib.suppress(OSError):
+        return any(os.path.samestat(found, os.fstat(descriptor)) for descriptor in (1, 2))
+    return False

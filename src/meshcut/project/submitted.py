@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from meshcut.errors import BadInput
-from meshcut.project.code import Entry, JobCode, Kind, digest_of
-from meshcut.system.descriptors import memory_file
+from meshcut.project.code import Entry, JobCode, Kind
+from meshcut.system.descriptors import memory_file, path_of
 
 SOURCES_VARIABLE = "MESHCUT_SUBMITTED_SOURCES"
 
@@ -41,7 +41,7 @@ class SubmittedCode(msgspec.Struct, frozen=True):
         if len(self.packed) <= most_bytes or not (code := self.unpacked()):
             return self
         entries, own = code.entries, {code.job_file, *code.modules.values()}
-        files = sorted((x for x in entries if x.kind is Kind.FILE), key=lambda x: (x.path not in own, len(x.content)))
+        files = sorted((x for x in entries if x.kind is Kind.TEXT), key=lambda x: (x.path not in own, len(x.content)))
         room = 4 * most_bytes
         while room:
             thinner = SubmittedCode.of(code.with_entries(_thinned(entries, files, room)), self.parent)
@@ -57,7 +57,7 @@ class SubmittedCode(msgspec.Struct, frozen=True):
         """Returns the variable under which a command that this process starts runs this copy."""
         with open(file := memory_file("sources"), "wb", closefd=False) as stream:
             stream.write(msgspec.msgpack.encode(self))
-        return {SOURCES_VARIABLE: f"/proc/{os.readlink('/proc/self')}/fd/{file}"}
+        return {SOURCES_VARIABLE: path_of(file)}
 
 
 def _thinned(entries: list[Entry], files: list[Entry], room: int) -> list[Entry]:
@@ -66,9 +66,7 @@ def _thinned(entries: list[Entry], files: list[Entry], room: int) -> list[Entry]
     for file in files:
         room -= len(file.content)
         if room < 0:
-            left_out[file.name] = msgspec.structs.replace(
-                file, kind=Kind.LEFT_OUT, content=digest_of(file.content).encode()
-            )
+            left_out[file.name] = file.without_text()
     return [left_out.get(entry.name, entry) for entry in entries]
 
 

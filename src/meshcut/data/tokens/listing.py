@@ -12,7 +12,7 @@ import numpy as np
 from meshcut.data.tokens.formats import INDEX_SUFFIXES, TokenFile, describe_file, index_of, matches_folder
 from meshcut.data.tokens.kinds import require_one_kind
 from meshcut.errors import BadInput
-from meshcut.project.entering import as_data, original_of
+from meshcut.project.entering import as_data
 from meshcut.storage.kinds import bucket_url, refuse_url
 from meshcut.storage.permissions import refuse_if_exposed
 
@@ -62,7 +62,7 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
 
 
 def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype[np.integer] | None) -> list[TokenFile]:
-    texts = [_original(os.fspath(pattern)) for pattern in patterns]
+    texts = [as_data(os.fspath(pattern)) for pattern in patterns]
     matches = [(text, _as_listed(matching_files(_completed(text)))) for text in texts]
     present = {path for _, named in matches for path in named}
     files: list[TokenFile] = []
@@ -75,14 +75,6 @@ def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype
         require_one_kind(pattern, described)
         files += described
     return files
-
-
-def _original(pattern: str) -> str:
-    """Tokens are data, so they are read where the user keeps them, and not from the project's copy."""
-    whole = as_data(pattern)
-    if whole == pattern or os.path.isabs(pattern) or os.path.lexists(_completed(whole)):
-        return whole
-    return os.path.join(glob.escape(original_of(".")), pattern)
 
 
 def matching_files(pattern: str) -> list[str]:

@@ -22,7 +22,7 @@ from meshcut.job.hashes import DataRecord
 from meshcut.job.jax_settings import callers_settings
 from meshcut.job.weights import Patterns, Renamings, Sources, Weights, parse_sources
 from meshcut.project.code import JobCode
-from meshcut.project.entering import copy_of
+from meshcut.project.entering import is_copied, real_path
 from meshcut.rpc import Address
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.history.timeline import Tracing
@@ -195,8 +195,8 @@ class Training:
         """A hash of everything that can make a resume differ from its run, and is known before the job is built."""
         text = b""
         with contextlib.suppress(OSError):  # Building the job reports it.
-            if self.job_file and os.path.isfile(file := copy_of(self.job_file)):
-                text = Path(file).read_bytes()
+            if self.job_file and (is_copied(self.job_file) or os.path.isfile(self.job_file)):
+                text = Path(real_path(self.job_file)).read_bytes()
         job = text, sorted(self.settings.items()), self.seed, self.weights, self.eval_every, self.origin
         plan = Mesh.of(self.mesh).axes, self.engine, self.stand_in, sorted(self.compiler_options.items())
         return hashlib.blake2b(repr((job, plan)).encode(), digest_size=8).hexdigest()

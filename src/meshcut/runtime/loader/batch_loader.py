@@ -34,7 +34,7 @@ from meshcut.job.evaluation import SAME_SHAPES
 from meshcut.job.hashes import Kind, Parts, find_change
 from meshcut.job.jax_settings import set_jax_settings
 from meshcut.job.user_code import user_code
-from meshcut.project import command
+from meshcut.project import command, entering
 from meshcut.project.code import JobCode
 from meshcut.rpc import BlockingChannel, ChannelClosed, Secret
 from meshcut.runtime.config import ChildSetup, JobSource, Program
@@ -142,9 +142,10 @@ class BatchLoader:
     def _load(self) -> Program:
         """Waits for the program, and builds its job.
 
-        To shorten the time to the first step, a loader that starts before there is a program builds the job in its
+        To shorten the time to the first step, a loader that starts before there is a program builds the job with its
         command's copy meanwhile. It can go on only if that turns out to be the program's copy.
         """
+        entering.building.set()
         early_source = None if os.path.getsize(self._setup.program_path) else self._setup.likely_job
         early_copy = self._build_early(early_source) if early_source else None
         program, secret = self._read_program(self._requests.next()), self._setup.secret
@@ -195,6 +196,9 @@ class BatchLoader:
                     self._make_step(program, request, step - 1, ring=None)
                 hashes = self._make_step(program, request, step, self._ring)
             except MeshcutError as error:
+                if command.needs_a_new_process():
+                    logger.warning("The batch loader starts again. %s", error)
+                    os._exit(1)
                 self._failed_generation = generation
                 reason = f"cannot make the batch of step {step}: {error}"
                 self._channel.send(BatchesReady(generation, step - 1, reason, cause=_cause_of(error)))
@@ -204,6 +208,7 @@ class BatchLoader:
             # Each batch is reported at once, because the next one may block or crash.
             self._channel.send(BatchesReady(generation, step, hashes={step: hashes}))
             self._has_made_a_batch = True
+            entering.building.clear()
 
     def _make_set_batches(self, program: Program, generation: int) -> None:
         """Makes the batches to evaluate on that a generation has asked for. A later one may have another program."""
@@ -286,7 +291,7 @@ def build_job(source: JobSource, code: JobCode | None, secret: Secret, token_fil
 
 
 def build_from_file(source: JobSource, code: JobCode) -> Job:
-    """Builds a job in its project's copy, where this process stays."""
+    """Builds a job with its project's copy, which this process keeps."""
     command.move_in(code)
     return _load(replace(source, path=code.job_file))
 

@@ -8,7 +8,6 @@ traced back to the box of a leaf that it is a view of.
 import contextlib
 import enum
 import inspect
-import os
 import tempfile
 from collections.abc import Container, Iterator, Mapping
 from functools import cache
@@ -31,7 +30,6 @@ from meshcut.frontend.torch.symbolic.views import Geometry
 from meshcut.frontend.torch.tracing.loading import quiet_progress
 from meshcut.frontend.torch.tracing.session import storage_id
 from meshcut.job.model_folder import FolderArray, ModelFolder, WeightsFile
-from meshcut.project.mirror import as_shown
 
 
 class Layout(enum.Enum):
@@ -163,8 +161,6 @@ def saved_folder(model: Any, names: Mapping[int, str], needed: Container[int], l
                 model.save_lora_adapter(directory, next(iter(adapters_of(model))))
             else:
                 model.save_pretrained(directory, **{name: each for name, each in options.items() if name in accepted})
-        for card in Path(directory).rglob("README.md"):  # It names the base, and the project's copy will be gone.
-            card.write_bytes(os.fsencode(as_shown(os.fsdecode(card.read_bytes()))))
         return ModelFolder(weights, read_files(Path(directory)))
 
 

@@ -15,7 +15,6 @@ from typing import Any, NamedTuple
 from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.tracing.session import LEAST_DATASET
 from meshcut.job.model_folder import ModelFolder
-from meshcut.project.entering import original_of
 from meshcut.project.own_code import is_users_file
 
 PREPROCESSING_FILES = (
@@ -95,7 +94,7 @@ class Preprocessing:
 
 
 def _is_at(name: str, folder: Path | None) -> bool:
-    return folder is not None and bool(name) and os.path.realpath(folder) == os.path.realpath(original_of(name))
+    return folder is not None and bool(name) and os.path.realpath(folder) == os.path.realpath(name)
 
 
 def _tokenizer_class() -> type | None:
@@ -149,7 +148,7 @@ def _without_tokenizer(files: Mapping[str, bytes], reason: str) -> ModelFolder:
 def _folder_of(name: str, model: Any, weights: Sequence[str]) -> Path | None:
     """Returns the folder that a model's name stands for. The job may have chosen the cache and the revision."""
     if os.path.isdir(name):
-        return Path(original_of(name))
+        return Path(name).absolute()
     for folder in (folder for file in weights for folder in Path(file).parents):
         published = Published.at(folder)
         if published and published.repository == name and not published.subfolder:

@@ -1,0 +1,58 @@
+# A job runs in place, and its reads are held to a copy
+
+This replaces the mirror of [the earlier entry](project-copy.md). The mirror's last form is `src/meshcut/project/` at commit bc2e1e72.
+
+## The problem
+
+The mirror ran a job in a tree of copies and links under `/tmp`. To hide that, it replaced 12 functions of `os`, `shutil` and `pathlib`, wrapped `git`, copied files back every 20 s, and cut its prefix out of messages and model cards.
+Half an hour of testing broke it in eight ways. Two wrong answers could not be mended within it. `find -type f` and `tar` skipped linked data, in a job that nobody had edited. And an absolute path led past the copy.
+
+The mirror changed what every job sees, in order to help the few whose files are edited. The new design does nothing to a job whose files are as they were.
+
+## The options
+
+| Design | Verdict |
+|---|---|
+| The mirror | Any reader of a relative path gets the copy, even compiled code in a late batch. But other programs see links, and their writes and deletions go astray. |
+| A mount over the project | It needs user namespaces, which pods and many clusters forbid. An editor's rename detaches a mount on a single file. Not built. |
+| Copy only modules, and compare outcomes | A late batch has no earlier outcome to compare with, so `sh tool.sh` and a late `open` would train an edit. Not built alone. It is rule 4. |
+| Copy only modules, and refuse every other changed file | This is the simplest, and gives the job no fiction at all. But editing `config.yaml` for the next run would end this one at its next fault. Not built alone. It is rule 3. |
+| Give Python the copy's text of every small file | A folder of small shards that is made anew would give old shards beside new ones. So only what the first build has read is given, and not from a folder that it has listed. |
+| Watch every file with inotify, all the time | The kernel does not say who has opened a file, so `cat config.yaml` would end a run. fanotify names only the listener's own process, and containers commonly forbid it. Not built. |
+| Compare the files that a program's command line names | `sh tool.sh` runs `inner.sh`. It is a guess. |
+| **In place. `open` and imports get the copy's text, and every other reader of a changed file is refused** | `open` and `stat` are still replaced, but only to be kind. A read that they miss is announced by Python, or seen by the kernel, and is refused. |
+
+## Who has changed a file?
+
+A changed stamp may be the user's edit, for which the copy's text is right, or the work of the job's own program, for which the disk's is. `os.system("decode > tmp")` followed by `open("tmp")` must never get the copy's.
+A process cannot tell, so it refuses a file that has changed during its own life. A new process can: an edit is now older than that process, while the job's program writes the file again. So a batch loader simply starts again.
+
+## What we got wrong
+
+- A Python that the job had started refused an edited script and exited with 2. The job ignored the exit code, and trained on. A refusal now reaches the process that runs the job.
+- Giving an old module to Python's loader would store its bytecode under the edited file's time, and so spoil the user's next run. Copied modules now have no bytecode. Other caches go by a file's time too, such as those of `datasets` and Numba, so `stat` tells the time of the text that `open` gives.
+- `tempfile.TemporaryFile(dir=".")` opens the folder for writing, which would have made the whole project the job's own.
+- We hoped to lose most of the package. Packing, the list of modules and the hand-over to launchers are needed by any design, and the refusals took back half of what the mirror's removal saved.
+
+## What is given up
+
+| Case | The mirror | Now |
+|---|---|---|
+| A shell script, `python -S`, `-E` or `-I`, or compiled code in `build`, reads an edited file | The copy's text | Refused |
+| Only a late batch reads an edited file through Python | The copy's text, or the edit if the path is absolute | Refused |
+| A new file changes the program | Not seen | Refused, on a like processor |
+| A new file changes only batches | Not seen | It is data, as in 0.2.0 |
+| Compiled code first reads an edited file in a late batch, or a program reads one that was edited after its start | The copy's text, or the edit if the path is absolute | The edit, as in 0.2.0 |
+
+The last two rows are a real loss, and the manual states them. A job that waits for new files and one that must not see them do the same thing, so no rule suits both. The last row needs a mount, or a filter on system calls, and is listed as an open bug.
+
+## A seed at the top of a file
+
+`open` imports a file once, so its second `build` drew from wherever the first had left the generators. Running the file again breaks jobs that register a type, and drops the caller's assignments.
+Always restoring the state after the import is wrong if the top only draws: a sweep that seeds before each `open` would get identical runs. Two fresh processes import the file after different seeds, and the generators on which they agree are restored. That costs two imports, once, and only if a generator has moved.
+
+## A library's setting in one late batch
+
+This cannot be decided ahead. Whether `batch(n)` depends on a setting for some `n` is a property of arbitrary Python, and the only test is to make every batch in both processes. Comparing the libraries' states fails too, since those differ between any two processes.
+A denser sample only moves the line. So it is no longer listed as a bug, and is part of the contract: a path means exactly the command, and the comparison is a help. Nothing in the code has changed for it.
+`job/assignments.py` and `api/library_settings.py` stay, since deleting either would turn refusals into wrong answers.
