@@ -8,7 +8,7 @@ A warm-up of the batch size took a stop and `--allow-change program,data` at eac
 
 A bundle with several step functions would change shape with no pause. But all shapes would need the same shardings of the state, which a long sequence does not want, and their code would add up in the bound.
 [Resizing](resizing.md) had just given a run several plans. With those, a change is a commit and a new generation, and the simulator's checks cover it.
-It took 0.2 to 0.3 s from step to step for a tiny job, on either engine. A large state is read back from its commit, so this suits a few changes and not a ramp of hundreds. The other design was not built.
+It took 0.2 to 0.3 s from step to step for a tiny job, on either engine. A large state is read back from its commit, so this suits a few changes and not a ramp of hundreds. The other design [came later](additions.md), for shapes that are not declared.
 
 A resume compares only the plan of the committed step, so later changes may be edited. The audit of the data covers the earlier ones.
 

@@ -117,7 +117,9 @@ def test_a_mistake_or_a_function_that_does_not_fit_is_refused_and_the_run_goes_o
             run.call(huge)
         with pytest.raises(meshcut.BadInput, match=r"test_open.py(.|\n)*missing"):
             run.call(lambda state: state["missing"])
-        with pytest.raises(meshcut.BadInput, match=r"'x' is int32\[4, 7\], not int32\[5, 7\]"):
+        with pytest.raises(meshcut.BadInput, match=r"'x' is int32\[7\], not int32\[5, 7\]"):
+            run.step(batch(0) | {"x": batch(0)["x"][4]})
+        with pytest.raises(meshcut.BadInput, match=r"With x \[4, 7\]: While tracing step"):
             run.step(batch(0) | {"x": batch(0)["x"][:4]})
         with pytest.raises(meshcut.BadInput, match=r"in use|running"):
             meshcut.open(job(), run_dir=tmp_path)
@@ -127,7 +129,7 @@ def test_a_mistake_or_a_function_that_does_not_fit_is_refused_and_the_run_goes_o
         assert 6 << 20 < run.peak_bytes <= 30 << 20
         run.step()
     assert run.result.committed_step == 2 and run.result.measured_process_bytes <= run.process_bytes
-    assert len(events(tmp_path, "worker_started")) == 4 and not events(tmp_path, "abort")
+    assert len(events(tmp_path, "worker_started")) == 2 and not events(tmp_path, "abort")
 
 
 def test_an_interrupted_step_is_still_taken_and_an_exception_commits(tmp_path):

@@ -81,9 +81,13 @@ def test_a_function_under_jit_is_traced_once_and_an_unchanged_one_is_loaded_once
 
     traces, jitted = [], jax.jit(double)
     results = [run.call(each) for each in (jitted, jitted, jitted)]
-    program = run._program
+    names = set(run._functions._names.values())
     results.append(run.call(double))
-    assert len(traces) == 2 and run._program == program and all(each.tolist() == [0, 2, 4] for each in results)
+    assert (
+        len(traces) == 2
+        and set(run._functions._names.values()) == names
+        and all(each.tolist() == [0, 2, 4] for each in results)
+    )
 
 
 def test_a_function_sees_the_steps_that_are_done(tmp_path):

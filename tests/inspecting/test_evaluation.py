@@ -5,11 +5,12 @@ import numpy as np
 import pytest
 
 import meshcut
+from meshcut.compiler import compile_job
 from meshcut.data import Examples, TokenFiles
 from meshcut.data.sources import recording_sources
-from meshcut.frontend.trace import trace_job
 from meshcut.job import named_leaves
 from meshcut.metrics.combining import Totals
+from meshcut.runtime.loader.sets import look_at_sets
 
 ROWS = np.arange(22, dtype=np.int32).reshape(11, 2)
 
@@ -74,8 +75,8 @@ def test_totals_are_those_of_the_whole_set():
         (iter([ROWS]), {}, "cannot be indexed"),
         ([], {}, "no examples"),
         ((ROWS, ROWS[1:]), {"batch_size": 4}, "10 and 11 rows"),
-        ([ROWS, ROWS / 2], {}, "same leaves and dtypes"),
-        ([ROWS, ROWS[:, :1], ROWS], {}, "Batch 1 .* Pad"),
+        ([ROWS, ROWS / 2], {}, "leaves, ranks and dtypes"),
+        ([ROWS, ROWS[:, :1], ROWS], {}, r"one has the array \[11, 1\].*meshcut.Mean"),
         (ROWS, {"batch_size": 0}, "above 0"),
         (Loaded(ROWS, 4), {}, "only 3 new examples"),
     ],
@@ -83,7 +84,8 @@ def test_totals_are_those_of_the_whole_set():
 def test_data_that_cannot_be_evaluated_on_is_refused(data, options, text):
     with pytest.raises(meshcut.BadInput, match=text):
         evaluations = {"valid": meshcut.Evaluation(lambda state, batch: state, data, **options)}
-        trace_job(meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations))
+        job = meshcut.Job({"x": 1}, lambda key: 0.0, lambda n: 0, lambda w, x: (w, {}), evaluations=evaluations)
+        look_at_sets(compile_job(job).bundle, evaluations)
 
 
 @pytest.mark.parametrize(

@@ -10,16 +10,15 @@ import pytest
 
 from meshcut.backends.executable import Leaf
 from meshcut.runtime.loader.ring import BatchRing
-from meshcut.runtime.loader.sets import batch_at
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
-from meshcut.runtime.protocol.set_batches import MachineSets, MeshSets, SetOffer
+from meshcut.runtime.protocol.set_batches import MachineSets, MeshSets, SetOffer, place_in_sets
 from meshcut.sharding import Mesh, Sharding
 from tests.runtime.commands import JOB, eventually, train
 
 LENGTHS, RANKS = {"a": 7, "b": 2}, (1, 0)
 LEAF = Leaf("x", (2,), "int32", Sharding((Mesh.of({"data": 2}).sub_axes,)))
 FUNCTIONS = ["evaluate/a", "evaluate/b"]
-BUNDLE = SimpleNamespace(plan_hash="plan", functions=FUNCTIONS, evaluations=FUNCTIONS, batch_of=lambda _: [LEAF])
+BUNDLE = SimpleNamespace(plan_hash="plan", functions=FUNCTIONS, evaluations=FUNCTIONS, batch_of=lambda _: (LEAF,))
 
 
 def test_each_worker_gets_every_batch_in_order_and_a_new_generation_starts_again(tmp_path):
@@ -36,8 +35,9 @@ def test_each_worker_gets_every_batch_in_order_and_a_new_generation_starts_again
                     asked.clear()
                     machine.loader_replaced()
                 elif turn == "loader" and asked:
-                    batch = batch_at((number := asked.pop(0)) - 1, LENGTHS, BUNDLE)
-                    ring.write(number, batch.function, {"x": np.int32([batch.number, -batch.number])})
+                    name, within = place_in_sets((number := asked.pop(0)) - 1, LENGTHS)
+                    taker = f"evaluate/{name}" + "//2" * (number % 3 == 0)
+                    ring.write(number, taker, (LEAF,), {"x": np.int32([within, -within])})
                     machine.deliver(0, number, BatchHashes({}))
                 elif turn == "leader":
                     leader.hear("a", machine.offer(0, 6))
@@ -45,7 +45,8 @@ def test_each_worker_gets_every_batch_in_order_and_a_new_generation_starts_again
                     machine.set_grant(leader.grant)
                 elif turn in RANKS:
                     if (used := len(got[turn])) < leader.grant.last:
-                        got[turn].append(ring.read(used + 1, batch_at(used, LENGTHS, BUNDLE).function, turn)[0].item())
+                        function = f"evaluate/{place_in_sets(used, LENGTHS)[0]}"
+                        got[turn].append(ring.reader(turn).read(used + 1, function, lambda _: BUNDLE)[0].item())
                     machine.want(0, turn, len(got[turn]), (used // 9 + 1) * 9, ring.depth)
             wanted = [*range(7), *range(2)] * 20
             assert got[0] == wanted[: len(got[0])] and got[1] == [-each for each in wanted[: len(got[1])]]

@@ -51,9 +51,9 @@ def test_a_fetch_that_is_cancelled_leaves_the_children_their_program(program, mo
 def test_a_worker_refuses_blocks_that_were_cut_for_another_plan(tmp_path, program):
     other = msgspec.structs.replace(program.bundle, plan_hash="other")
     with open(tmp_path / "ring", "w+b") as file:
-        BatchRing(file.fileno(), other, [0], 1).write(1, "step", {"x": np.int32([1, 2])})
+        BatchRing(file.fileno(), other, [0], 1).write(1, "step", other.batch, {"x": np.int32([1, 2])})
         with pytest.raises(RuntimeError, match="another plan"):
-            BatchRing(file.fileno(), program.bundle, [0], 1).read(1, "step", 0)
+            BatchRing(file.fileno(), program.bundle, [0], 1).read(1, "step", other.batch, 0)
 
 
 def test_no_process_waits_on_a_simple_queue_with_a_timeout():

@@ -1,6 +1,7 @@
 """A commit whose files are lost while the workers still hold its state is made whole again, with no further step."""
 
 import contextlib
+import dataclasses
 import shutil
 
 import jax.numpy as jnp
@@ -91,19 +92,29 @@ def test_a_commit_that_was_mended_outlasts_the_loss_of_a_disk(tmp_path):
             assert np.array_equal(safetensors.numpy.load_file(tmp_path / "out")["frozen"], np.arange(100_000))
 
 
+def train_with_a_restart_after_step_2(run_dir, observer=bool):
+    def batch(step):
+        return np.zeros(1 + (step >= 2), np.int32)
+
+    job = dataclasses.replace(job_on(2), batch=batch, shape_changes=[2])
+    assert meshcut.train(job, steps=3, run_dir=run_dir, commit_every=1, observers=[observer]).committed_step == 3
+
+
 def test_a_restart_needs_no_room_for_reserves(bucket, proxy):
     proxy.fault = lambda method, path: "read only" if method in ("PUT", "POST") and "/reserve-" in path else None
-    with meshcut.open(job_on(1), run_dir=bucket) as run:
-        commit_two_steps(run)
-        assert run.call(lambda state: state["w"]) == 2 and "/reserve-" in str(proxy.requests)
+    train_with_a_restart_after_step_2(bucket)
+    assert "/reserve-" in str(proxy.requests)
 
 
 def test_the_reserves_of_a_restart_give_up_their_room_before_the_next_save(tmp_path):
-    with meshcut.open(job_on(2), run_dir=tmp_path) as run:
-        commit_two_steps(run)
-        assert run.call(lambda state: state["w"]) == 2 and list(tmp_path.glob("shards/*/reserve-*"))
-        run.step()
-        assert run.commit() == 3 and not list(tmp_path.glob("shards/*/reserve-*"))
+    reserves = {}
+
+    def look(event):
+        if event["event"] in ("shapes", "commit"):
+            reserves[event["event"], event["step"]] = list(tmp_path.glob("shards/step-000000002*/reserve-*"))
+
+    train_with_a_restart_after_step_2(tmp_path, look)
+    assert reserves["shapes", 2] and not reserves["commit", 3]
 
 
 def test_a_commit_that_cannot_be_mended_raises_and_keeps_the_state(tmp_path):

@@ -55,6 +55,7 @@ class AgentProcess(Process):
         self.is_being_replaced = False
         """Whether its disk is deleted once it has left, unless it says that the disk must be kept."""
         self._connections: dict[int, Connection] = {}
+        self._compiled_at: dict[tuple[CoordinatorProcess, str], float] = {}
         self.desk = Desk(self) if self.world.setup.has_caller else None
         self.later(0, self.tick)
 
@@ -129,9 +130,10 @@ class AgentProcess(Process):
                 fetched = s.ProgramFetched(program, BATCHES_AHEAD, last_step, address, setup.step_deadline_s, directory)
                 fetched = replace(fetched, fill_s=setup.fill_s)
                 if self.desk:
-                    program = self.core._uplink.assignment.program
-                    fetched = replace(fetched, program=program, last_step=NO_LAST_STEP, has_caller=True)
+                    fetched = replace(fetched, last_step=NO_LAST_STEP, has_caller=True)
                 self.later(FETCH_S, self.feed, fetched)
+            case s.FetchAdditionFor():
+                self._fetch_addition(effect)
             case Attend(attending):
                 self.desk.attend(attending)
             case SendResults(order):
@@ -143,6 +145,17 @@ class AgentProcess(Process):
                 self.world.agent_quit(self, effect)
             case s.Replicate() | s.Heal() | s.Collect() | s.Discard() | s.HandOver() if self.copies:
                 self.start_thread(self.copies.tend, effect)
+
+    def _fetch_addition(self, wish: s.FetchAdditionFor) -> None:
+        """Looks until the coordinator can be reached and its command has compiled the function."""
+        if not (child := self.children.get(wish.child)) or child.wanted != wish.wanted:
+            return
+        connection, now = self._connections.get(wish.coordinator), self.kernel.now
+        if connection and self.world.network.connects(self.machine.name, connection.coordinator.machine.name):
+            compiled_at = self._compiled_at.setdefault((connection.coordinator, wish.wanted.name), now)
+            if connection.coordinator.alive and now >= compiled_at + self.world.setup.compile_s:
+                return child.later(LOOPBACK_S, child.receive, m.AdditionReady(wish.wanted.serial, wish.wanted.name))
+        self.later(0.1, self._fetch_addition, wish)
 
     def _fork(self, number: int, role: s.Role) -> None:
         kind = self.world.worker_type if role is s.Role.WORKER else LoaderProcess

@@ -94,31 +94,30 @@ class CallerProcess(Process):
         return self._replies.pop()
 
     def _program(self) -> None:
-        world, random, program = self.world, self.random, ""
+        world, random, function = self.world, self.random, ""
         self._ask(caller.Settle())
         if self.core.steps_done < world.oracle.reported_step:
             raise Violation("durability", f"the caller goes on from {self.core.steps_done}, before a reported commit")
         while (done := self.core.steps_done) < world.setup.last_step:
             sleep(random.choice((0.0, 0.0, 0.01, world.setup.thinks_s)))
             if random.random() < 0.5:
-                program = (
-                    f"{world.PROGRAM}{calls.WITH_CALLS}{next(world.pids)}"
-                    if not program or random.random() < 0.1
-                    else program
-                )
-                self._call(program, argument=random.randrange(1 << 30))
+                function = f"call/{next(world.pids)}" if not function or random.random() < 0.1 else function
+                self._call(function, argument=random.randrange(1 << 30))
             elif random.random() < 0.2:
                 self._commit()
-            reply = self._ask(caller.Step(done + 1 if done % 3 else None))
+            reply = self._ask(caller.Step(done + 1 if done % 3 else None, 0, self._function_of(done + 1)))
             if not reply.error:
                 self._require(reply, sum(arithmetic.undisturbed(world.setup.ranks, done)), f"step {done + 1}")
         while not self._commit():
             sleep(1.0)
         self._perform(self.core.end())
 
-    def _call(self, program: str, argument: int) -> None:
+    def _function_of(self, step: int) -> str:
+        return f"step//{step % 2}" if step % 6 == 5 else "step"
+
+    def _call(self, function: str, argument: int) -> None:
         total = sum(arithmetic.undisturbed(self.world.setup.ranks, self.core.steps_done))
-        self._require(self._ask(caller.Call(argument, program, program)), total + argument, "a call")
+        self._require(self._ask(caller.Call(argument, function)), total + argument, "a call")
 
     def _commit(self) -> bool:
         if not (error := self._ask(caller.Commit()).error):

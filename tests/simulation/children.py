@@ -3,6 +3,7 @@
 Its device never notices a dead peer, so every abort has to come from the protocol.
 """
 
+import itertools
 from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
@@ -51,6 +52,8 @@ class ChildProcess(Process):
 
     link_silence_s = stuck_s = 0.0
     silent_peer: int | None = None
+    wanted: m.WantsAddition | None = None
+    """The request for an addition that it is waiting on."""
 
     def __init__(self, agent: "AgentProcess", number: int) -> None:
         super().__init__(agent.clock)
@@ -64,6 +67,9 @@ class ChildProcess(Process):
         self._saver_alive_at = self._checked_at = self.kernel.now
         self.progress_counter = 0
         self._computing = False
+        self._serials = itertools.count(1)
+        self._additions: set[tuple[int, str]] = set()
+        """Those that it has got, each with its generation."""
         self.later(0, self.tick)
 
     @property
@@ -78,11 +84,27 @@ class ChildProcess(Process):
         saver_silence_s = self.kernel.now - self._saver_alive_at
         overruns = self.world.may_overrun
         waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, saver_silence_s, self.disk_call_s
-        self.tell(m.Heartbeat(self.progress_counter, self.clock.read(), *waits, self.silent_peer, may_overrun=overruns))
+        beat = m.Heartbeat(self.progress_counter, self.clock.read(), *waits, self.silent_peer, may_overrun=overruns)
+        self.tell(replace(beat, awaits_addition=isinstance(self, LoaderProcess) and self.wanted is not None))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
     def tell(self, message: m.FromChild) -> None:
         self.agent.later(LOOPBACK_S, self.agent.feed, s.ChildSaid(self.number, message))
+
+    def has_addition(self, generation: int, name: str) -> bool:
+        """Returns whether it has a function, and otherwise sees to it that the agent is asked for that."""
+        if name == "step" or (generation, name) in self._additions:
+            return True
+        if not self.wanted or (self.wanted.generation, self.wanted.name) != (generation, name):
+            self.wanted = m.WantsAddition(generation, next(self._serials), name)
+            self.tell(self.wanted)
+        return False
+
+    def take_addition(self, ready: m.AdditionReady) -> None:
+        if self.wanted and ready.serial == self.wanted.serial:
+            assert ready.path == self.wanted.name
+            self._additions.add((self.wanted.generation, self.wanted.name))
+            self.wanted = None
 
     def hang_up(self) -> None:
         self.kill()
@@ -108,7 +130,7 @@ class LoaderProcess(ChildProcess):
         return self._feed.first if self._feed else None
 
     def tick(self) -> None:
-        if self._feed is None:
+        if self._feed is None or self.wanted:
             super().tick()
             return
         self._make_batches()  # A stuck batch holds the interpreter lock, so there is no heartbeat meanwhile.
@@ -118,7 +140,11 @@ class LoaderProcess(ChildProcess):
         if isinstance(message, m.Load) and self.machine.cannot_load:
             self._has_job = False
             self.tell(m.CannotLoad("it cannot build the job", exit_code=2))
+        if isinstance(message, m.AdditionReady) and self._feed:
+            self.take_addition(message)
+            self._make_batches()
         if isinstance(message, m.MakeBatches) and self._has_job:
+            self.wanted = self.wanted if self.wanted and self.wanted.generation == message.generation else None
             is_continued = self._feed and self._feed.generation == message.generation
             self._feed = replace(message, first=self._feed.first) if is_continued else message
             self._make_batches()
@@ -130,7 +156,12 @@ class LoaderProcess(ChildProcess):
             self.tell(m.BatchesReady(feed.generation, feed.first - 1, "no data"))
             return
         steps = range(feed.first, feed.last + 1)
-        obstacle = next((step for step in steps if step in (machine.stuck_batch, machine.crashing_batch)), None)
+
+        def can_make(step: int) -> bool:
+            is_made = step not in (machine.stuck_batch, machine.crashing_batch)
+            return is_made and self.has_addition(feed.generation, self.world.function_of(step))
+
+        obstacle = next(itertools.filterfalse(can_make, steps), None)
         made_until = feed.last if obstacle is None else obstacle - 1
         if made_until >= feed.first:
             hashes = {step: machine.batch_hashes(step) for step in range(feed.first, made_until + 1)}
@@ -191,7 +222,9 @@ class WorkerProcess(ChildProcess):
             self.world.oracle.joined(self, message)
         if isinstance(message, m.Abort) and _casts_doubt(message.fault):
             self.world.oracle.doubted(message.generation)
-        if not isinstance(message, m.Load):
+        if isinstance(message, m.AdditionReady):
+            self.take_addition(message)
+        elif not isinstance(message, m.Load):
             self.apply(message)
         if isinstance(message, m.Load | m.Join):
             self._requests.append(message)
@@ -229,7 +262,7 @@ class WorkerProcess(ChildProcess):
             park()
 
     def _serve(self) -> None:
-        self._program = self._wait(lambda: self._requests and self._requests.pop(0)).program
+        self._wait(lambda: self._requests and self._requests.pop(0))
         self._compute(self.world.setup.load_s)
         self._wait(lambda: self.machine.blocked_stage != "load")
         if self.machine.cannot_load:
@@ -287,6 +320,9 @@ class WorkerProcess(ChildProcess):
                 self.start_thread(self._write, writer, Save(generation, step))
                 continue
             step += 1
+            self._require(
+                generation, self.agent.desk.order.function if self.agent.desk else self.world.function_of(step)
+            )
             if step == self.world.raises_at:
                 self.apply(m.Failed(generation, m.Fault(m.Cause.ERROR, "boom", rank)))
             if step == self.world.refuses_memory_at:
@@ -357,10 +393,22 @@ class WorkerProcess(ChildProcess):
     def _call(self, generation: int, rank: int, state: int) -> None:
         desk, call = self.agent.desk, self.lease.current.call
         order, argument, results = desk.order, desk.arguments, desk.results
-        assert order.generation > generation or (order.call, order.function) == (call, self._program)
+        assert order.generation > generation or order.call == call
+        self._require(generation, order.function)
         self._compute(self.world.setup.step_s / 2)
         results[rank] = self._all_reduce(generation, CALLS + call, state) + argument
         self.apply(m.Returned(generation, call))
+
+    def _require(self, generation: int, name: str) -> None:
+        """Loads an addition if it is new to the generation, and then connects again, as all ranks must at once."""
+        if not self.has_addition(generation, name):
+            self._wait(lambda: self.has_addition(generation, name), generation)
+            self._compute(self.world.setup.load_s)
+            number = -1 - sum(held_in == generation for held_in, _ in self._additions)
+            if self._all_reduce(generation, number, len(name), is_watched=False) != len(name) * len(
+                self._join.start.endpoints
+            ):
+                self._wait(lambda: None, generation)  # Those who have loaded other functions cannot connect.
 
     def _await_turn(self, generation: int, step: int) -> str | m.Confirm:
         def turn() -> str | m.Confirm | None:
@@ -383,10 +431,10 @@ class WorkerProcess(ChildProcess):
         sleep(seconds)
         self._computing = False
 
-    def _all_reduce(self, generation: int, step: int, value: int) -> int:
+    def _all_reduce(self, generation: int, step: int, value: int, is_watched: bool = True) -> int:
         self._wait(lambda: self.lease.allows(self.clock.read(), generation, 0), generation)
         collective = self.world.data_plane.contribute(self, generation, step, value)
-        self._waits_since = self.kernel.now
+        self._waits_since = self.kernel.now if is_watched else None
         try:
             self._wait(lambda: self.world.data_plane.is_complete(collective) and collective.reaches(self), generation)
         finally:

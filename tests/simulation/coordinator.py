@@ -2,8 +2,6 @@
 
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
-
 from meshcut import commits
 from meshcut.runtime.protocol import Coordinator
 from meshcut.runtime.protocol import events as s
@@ -38,7 +36,7 @@ class CoordinatorProcess(Process):
         self._log: commits.CommitLog | None = None
         self._proposal_at = self.world.proposal_at
         self.later(0, self.tick)
-        self._wished_program = self._line = None
+        self._line = None
         if self.world.caller:
             self._line = Line(self, self.world.caller, may_break=False)
             self._line.send(self.world.caller, None)
@@ -91,7 +89,6 @@ class CoordinatorProcess(Process):
             self.feed(s.AgentLost(name))
 
     def hear_on_line(self, _: Line, wishes: Wishes) -> None:
-        self._wished_program = wishes.program
         self.feed(wishes)
 
     def kill(self) -> None:
@@ -119,8 +116,6 @@ class CoordinatorProcess(Process):
             self.world.operator.later(0, self.world.oracle.log_answered, result)
         if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.RoomMade):
             self.start_thread(self._shards.collect, result.log.retained)
-        if isinstance(result, s.GenerationBegun) and self._wished_program:
-            result = replace(result, program=self._wished_program)
         self.later(0, self.feed, result)
 
     def _poll_log_for_the_end(self) -> None:

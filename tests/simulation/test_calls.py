@@ -1,5 +1,6 @@
 """A run that a caller drives keeps the promises, and the caller gets the right answers, under any faults."""
 
+import dataclasses
 import itertools
 
 import pytest
@@ -43,10 +44,11 @@ def test_no_message_of_a_step_or_a_call_waits_for_a_tick(hosts):
     setup = Setup(
         hosts, hosts, 1, has_caller=True, last_step=60, commit_every=None, step_s=0.001, tick_s=0.25, disk_s=1e-5
     )
+    setup = dataclasses.replace(setup, load_s=0.001)
     history = [event for event in play(setup, [], seed=0).history if event["event"] in ("step", "resume")]
     pairs = itertools.pairwise(history)
     gaps_s = [after["time"] - before["time"] for before, after in pairs if before["event"] == after["event"] == "step"]
-    assert len(gaps_s) > 40 and max(gaps_s) < 0.04
+    assert len(gaps_s) == 59 and max(gaps_s) < 0.04
 
 
 def test_no_step_is_granted_before_the_next_try_of_a_save_is():

@@ -80,6 +80,8 @@ class Setup:
     """How long that caller sometimes takes between its requests."""
     fill_s: float | None = None
     """How long a worker takes to fill a slot, or None for a job with no room for slots."""
+    compile_s: float = 0.0
+    """How long a command takes over each new shape. With 0, all batches have the same."""
     attended: bool = True
     """Whether a user starts again each command that ends early, and stops watching at the last commit."""
 
@@ -270,6 +272,10 @@ class World:
             log_length_at_start=self.log_length,
             generation_at_start=self.coordinator_hosts[index].generation_at_start or 0,
         )
+
+    def function_of(self, step: int) -> str:
+        """Returns the name of the function that takes a step's batch. Three shapes recur, and others are new."""
+        return f"step//{step if step % 25 == 0 else step % 3}" if self.setup.compile_s and step % 4 == 1 else "step"
 
     def program_of(self, index: int) -> tuple[str, int]:
         """Returns the id and the last step of the program that a coordinator hands out."""

@@ -27,11 +27,6 @@ def dropping(examples):
     return batch | {"x": torch.nn.functional.dropout(batch["x"])}
 
 
-def padding(examples):
-    rows = [torch.ones(3 + example["id"] // 12) for example in examples]
-    return data.default_collate(examples) | {"x": torch.nn.utils.rnn.pad_sequence(rows, batch_first=True)}
-
-
 def stream():
     import datasets
 
@@ -42,7 +37,6 @@ DATA = {
     "workers": lambda: (data.DataLoader(Noisy(), 4, shuffle=True, num_workers=2), {}),
     "collator": lambda: (data.DataLoader(Noisy(), 4, shuffle=True, collate_fn=dropping), {}),
     "stream": lambda: (stream(), {"batch_size": 4}),
-    "longest": lambda: (data.DataLoader(Noisy(), 4, collate_fn=padding), {}),
     "ragged": lambda: ([{"x": [1.0] * (3 + index // 9), "id": index} for index in range(COUNT)], {"batch_size": 4}),
 }
 

@@ -100,10 +100,9 @@ def test_a_run_goes_through_epochs_a_kill_and_a_resume_as_an_undisturbed_one(kin
 
 
 @pytest.mark.processes
-@pytest.mark.parametrize(("kind", "cause"), [("longest", r"Batch 3 has float32\[4, 4\]"), ("ragged", "Pad examples")])
-def test_batches_of_other_shapes_are_refused_before_any_step(kind, cause, tmp_path):
-    job = runpy.run_path(str(JOB))["build"]({"data": 1}, kind)
-    with pytest.raises(meshcut.BadInput, match=cause):
+def test_ragged_rows_are_refused_before_any_step(tmp_path):
+    job = runpy.run_path(str(JOB))["build"]({"data": 1}, "ragged")
+    with pytest.raises(meshcut.BadInput, match="Pad examples"):
         meshcut.train(job, steps=9, run_dir=tmp_path, observers=[])
     assert '"step"' not in "".join(path.read_text() for path in tmp_path.glob("events.jsonl"))
 

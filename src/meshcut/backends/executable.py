@@ -24,8 +24,15 @@ EFFECTS = "(effects)"
 """The start of the names of the outputs that hold the arguments of prints and checks."""
 WAITING = "waiting for"
 """The start of the names of the parts of a replayed call in which no kernel runs."""
-SET_PREFIX, LAST_BATCH = "evaluate/", "/last"
-"""The data set "valid" has the function "evaluate/valid", and "evaluate/valid/last" if its last batch is short."""
+SET_PREFIX = "evaluate/"
+"""The data set "valid" has the function "evaluate/valid"."""
+SHAPES = "//"
+"""In the name of a function that is compiled for other shapes (additions.py), this follows its own name."""
+
+
+def own_name(function: str) -> str:
+    """Returns a function's name without the shapes that it may have been compiled for."""
+    return function.partition(SHAPES)[0]
 
 
 def is_evaluation(function: str) -> bool:

@@ -201,7 +201,8 @@ def train(
         return
     training = mandate.for_run(training, cluster)
     run = RunMetrics(steps, started_at, cluster.machine if cluster.coordinators[1:] else None)
-    with Monitor(run, True, tensorboard, metrics_port, wandb) as monitor, planning_progress(monitor.say):
+    monitor = Monitor(run, True, tensorboard, metrics_port, wandb)
+    with monitor, planning_progress(monitor.say, is_over=lambda: bool(run.about)):
         tracing = tracing_to(trace, _step_range(trace_steps), monitor.say) if trace else None
         training = dataclasses.replace(training, tracing=tracing)
         result = runtime.train(training, cluster, [monitor, mandate.observe], started_at)

@@ -34,7 +34,11 @@ def auxiliary_variant(name: str, function: TracedFunction, step: PlannedFunction
 
 def plan_auxiliary(name: str, function: TracedFunction, step: PlannedFunction, cap_bytes: float | None) -> Candidate:
     """Chooses rewrites and strategies for an auxiliary function, with a quick search."""
-    as_written = auxiliary_variant(name, function, step)
+    return plan_quickly(auxiliary_variant(name, function, step), step.may_rewrite, cap_bytes)
+
+
+def plan_quickly(as_written: Variant, may_rewrite: bool, cap_bytes: float | None) -> Candidate:
+    """Does the same for a function whose boundary is settled."""
     reroll = partial(rerolled, cap_bytes=cap_bytes, is_auxiliary=True)
-    root = rerolled_and_fused(as_written, reroll) if step.may_rewrite else as_written.frozen()
+    root = rerolled_and_fused(as_written, reroll) if may_rewrite else as_written.frozen()
     return replace(best_candidate(root, cap_bytes and BUDGET_FRACTION * cap_bytes), overlaps=False)

@@ -1,24 +1,14 @@
 """Builds a job's functions in parallel, and bundles the executables with the figures that the compiler promises."""
 
 import logging
-import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
-from meshcut.backends.effects import TEXT_BYTES
-from meshcut.backends.executable import (
-    EFFECTS,
-    Bundle,
-    Executable,
-    Leaf,
-    aligned_bytes,
-    crowded_bytes,
-    is_evaluation,
-    is_reported,
-)
-from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
+from meshcut.backends.bounds import memory_figures, slot_bytes
+from meshcut.backends.executable import SHAPES, Bundle, Executable, is_evaluation
+from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
 from meshcut.compiler.auxiliary import plan_auxiliary
@@ -30,20 +20,12 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.hardware.target import Target
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
-from meshcut.sharding import Mesh
 from meshcut.spmd.traffic import traffic
 from meshcut.support.units import describe_bytes
 from meshcut.support.watchers import announce_build
 
 logger = logging.getLogger(__name__)
 
-LARGEST_PAGE_BYTES = 64 << 10
-"""A file in memory is rounded up to whole pages."""
-SLOT_WINDOW_BYTES = 2 << 20
-"""How much of its slots a worker has resident at a time (native/slots/slot_file.h)."""
-
-BATCHES_AHEAD = 2
-"""How many batches a worker may hold besides the one that it is using."""
 TRANSFER_EFFORT = 4
 """Packing, masking and unpacking one array of a collective is about as much code as this many other instructions."""
 MOST_EFFORT = 10_000
@@ -52,10 +34,6 @@ SPARE_EFFORT = 2 / 3 * MOST_EFFORT
 """The effort after which a search tries nothing that seldom helps."""
 NATIVE_UNSEEN_BYTES, NATIVE_ERROR = 1 << 24, 0.02
 """The native engine's scratch and message buffers do not grow with the arrays, so a large plan's estimate is close."""
-SAVE_BUFFER_BYTES = 3 << 19
-"""The scratch space and the write buffer that saving a checkpoint needs."""
-TOTAL_BYTES = 64
-"""What it takes to add up one element of a metric over a data set: totals, weights and temporaries of 64 bits."""
 
 
 class Built(NamedTuple):
@@ -86,6 +64,8 @@ class Builder:
     cap_bytes: int | None
     room_bytes: float | None = None
     """The memory that the auxiliary functions are planned for, if that is limited."""
+    beside: Bundle | None = None
+    """The bundle that a step for other shapes is to join. The figures are then those of both together."""
     _builds: dict[tuple[str, str], list[tuple[PlannedFunction, Future[Executable]]]] = field(default_factory=dict)
     """The builds so far, by the function's name and the numerics. Two candidates usually have the same `init`."""
 
@@ -144,7 +124,8 @@ class Builder:
         flops = model_flops(main.function.graph).total
         executables = {name: future.result() for name, future in building.items()}
         counted = executables[main_name(planned)]
-        bounds = memory_figures(self.backend, executables, mesh, target, self.cap_bytes)
+        loaded = self.beside.functions | {"step" + SHAPES: counted} if self.beside else executables
+        bounds = memory_figures(self.backend, loaded, mesh, target, self.cap_bytes)
         bundle = Bundle(
             plan_hash=plan_hash(functions),
             program_hash=_joined(each.function.fingerprint for each in _deciding(functions)),
@@ -157,7 +138,7 @@ class Builder:
             peak_bytes=bounds.peak_bytes,
             process_bytes=bounds.process_bytes,
             loaded_process_bytes=bounds.loaded_process_bytes,
-            slot_bytes=slot_bytes(executables, target, bounds.peak_bytes, self.cap_bytes),
+            slot_bytes=slot_bytes(loaded, target, bounds.peak_bytes, self.cap_bytes),
             sent_bytes=sent.sent_bytes if counted.sent_bytes is None else counted.sent_bytes,
             machine_sent_bytes=(sent if counted.sent_bytes is None else counted).machine_sent_bytes,
             collectives=sent.collectives,
@@ -181,32 +162,6 @@ class Builder:
         build = self.backend.build(planned_function.device_function, self.numerics)
         builds.append((planned_function, build))
         return build
-
-
-def memory_figures(
-    backend: BuildingBackend, executables: Mapping[str, Executable], mesh: Mesh, target: Target, cap_bytes: int | None
-) -> MemoryBounds:
-    """Returns the bounds of a bundle with these functions."""
-    bounds = backend.memory(executables, mesh, target, _held_by_training(executables))
-    window_bytes = min(_slots_content_bytes(executables), SLOT_WINDOW_BYTES)
-    peak_bytes = bounds.peak_bytes + crowded_bytes(executables, target, cap_bytes)
-    return bounds._replace(peak_bytes=peak_bytes, process_bytes=bounds.process_bytes + window_bytes)
-
-
-def _slots_content_bytes(executables: Mapping[str, Executable]) -> int:
-    state = executables["init"].outputs if "step" in executables else ()
-    return 2 * sum(aligned_bytes(leaf.block_bytes) for leaf in state)
-
-
-def slot_bytes(executables: Mapping[str, Executable], target: Target, peak_bytes: int, cap_bytes: int | None) -> int:
-    """Returns the memory of a worker's two slots, or 0 if they do not fit beside it. No plan is chosen for their sake.
-
-    An accelerator's slots are on its host, to which the cap does not apply.
-    """
-    if "step" not in executables:
-        return 0
-    needed_bytes = _slots_content_bytes(executables) + LARGEST_PAGE_BYTES
-    return needed_bytes if target.accelerator or cap_bytes is None or peak_bytes + needed_bytes <= cap_bytes else 0
 
 
 def build_effort(planned: PlannedFunction) -> int:
@@ -238,32 +193,6 @@ def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) 
     if pipelined := sorted(name for name, each in executables.items() if each.overlaps and defines_run(name)):
         numerics["pipelined"] = " and ".join(pipelined)
     return numerics
-
-
-def _held_by_training(executables: Mapping[str, Executable]) -> HeldBytes:
-    """Returns what a worker holds besides a running function: a snapshot, batches made ahead, and metrics."""
-    if "step" not in executables:
-        return HeldBytes()
-    state = executables["init"].outputs
-    batches = {name: sum(leaf.block_bytes for leaf in each.inputs[len(state) :]) for name, each in executables.items()}
-    batch_bytes = batches["step"] + max((batches[name] for name in filter(is_evaluation, batches)), default=0)
-    state_bytes = sum(leaf.block_bytes for leaf in state)
-    has_effects = any(leaf.name.startswith(EFFECTS) for each in executables.values() for leaf in each.outputs)
-    report_bytes = _metrics_bytes(executables) + TEXT_BYTES * has_effects
-    return HeldBytes(state_bytes + SAVE_BUFFER_BYTES, BATCHES_AHEAD * batch_bytes, report_bytes)
-
-
-def _metrics_bytes(executables: Mapping[str, Executable]) -> int:
-    """Returns the size of the message that carries the metrics, and of the step's metrics during an evaluation."""
-
-    def reported_bytes(leaves: Iterable[Leaf]) -> int:
-        return sum(leaf.block_bytes for leaf in leaves if is_reported(leaf.name, math.prod(leaf.shape)))
-
-    step = reported_bytes(executables["step"].outputs[len(executables["init"].outputs) :])
-    if not (outputs := {name: each.outputs for name, each in executables.items() if is_evaluation(name)}):
-        return step
-    single = reported_bytes(outputs.pop("evaluate", ()))
-    return 2 * step + single + TOTAL_BYTES * sum(math.prod(leaf.shape) for each in outputs.values() for leaf in each)
 
 
 def _joined(parts: Iterable[object]) -> str:

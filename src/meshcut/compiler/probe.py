@@ -14,12 +14,13 @@ import jax.numpy as jnp
 import msgspec
 from jax.sharding import PartitionSpec
 
+from meshcut.backends.bounds import SAVE_BUFFER_BYTES
 from meshcut.backends.emit import emit
 from meshcut.backends.executable import COUNT_NANS, PROBE, SAVED_PREFIX, Leaf, is_evaluation
 from meshcut.backends.gates import Gates, Timetable
 from meshcut.backends.interface import Collectives, DeviceFunction
 from meshcut.backends.registry import backend_for
-from meshcut.compiler.building import SAVE_BUFFER_BYTES, Builder
+from meshcut.compiler.building import Builder
 from meshcut.compiler.compiled import Compiled
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.frontend.function import TracedFunction

@@ -38,17 +38,17 @@ def refusal(built: Built, cap_bytes: int, request: Request, builder: Builder) ->
     return DoesNotFit("\n".join(lines))
 
 
-def refusal_of_call(title: str, bundle: Bundle, function: PlannedFunction) -> DoesNotFit:
-    """Returns the error for a caller's function, given the job's bundle with its smallest build."""
+def refusal_of_addition(title: str, bundle: Bundle, function: PlannedFunction) -> DoesNotFit:
+    """Returns the error for an evaluation or a call, given the job's bundle with its smallest build."""
     assert bundle.cap_bytes is not None
     explanation = Explanation(function.problem, bundle.target, function.strategies, bundle.cap_bytes)
     lines = _describe(f"Beside the state, {title}", explanation, bundle, bundle.cap_bytes, function)
-    advice = "Call it on smaller arguments, or open the run with more devices or memory."
+    advice = "Give it smaller arrays, or give the run more devices or memory."
     *others, own = bundle.functions.values()
     if own.peak_bytes <= max(each.peak_bytes for each in others):
         lines[1:] = ["Its arrays would fit, but the step leaves no room for its constants and message buffers."]
-        advice = "Open it with a larger `memory`, under which the step keeps its plan."
-    lines += [*captured_warnings({title: function}), f"The run goes on. {advice}"]
+        advice = "Give the run a larger cap on memory, under which the step keeps its plan."
+    lines += [*captured_warnings({title: function}), advice]
     return DoesNotFit("\n".join(lines))
 
 

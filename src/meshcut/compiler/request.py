@@ -28,6 +28,8 @@ class Request:
     The results come back in those shardings. So the plan also serves the next call, and it is the very one that a
     process would make if that call were its first, as after a restart.
     """
+    keeps_placement: bool = False
+    """Whether the workers are running already, so that the target says for good which of them share machines."""
 
     def with_state_of(self, named: TracedFunction) -> "Request":
         """Returns the request of a caller whose devices hold the state as a function with a named boundary takes it."""
@@ -77,4 +79,5 @@ class Request:
             function = with_named_boundary(function, self.mesh, options)
         memo = cache.SOLUTIONS if options.cache else None
         as_written = Variant.as_written(function, self.mesh, options.target, memo=memo)
-        return with_inner_axis(starting_point(as_written, options, cap_bytes, may_roll, may_fuse))
+        root = starting_point(as_written, options, cap_bytes, may_roll, may_fuse)
+        return root if self.keeps_placement else with_inner_axis(root)

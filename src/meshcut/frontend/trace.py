@@ -10,7 +10,7 @@ from typing import Any, Literal
 import jax
 import numpy as np
 
-from meshcut.backends.executable import EFFECTS, LAST_BATCH, SET_PREFIX
+from meshcut.backends.executable import EFFECTS, SET_PREFIX
 from meshcut.errors import BadInput, IgnoredAnnotation
 from meshcut.frontend.derivation import Derivation, InitGraph, trace_init
 from meshcut.frontend.effects import drop_effects, lift_effects
@@ -29,7 +29,7 @@ from meshcut.ir.phases import infer_phases
 from meshcut.ir.settings import Settings, function_settings, own_settings
 from meshcut.jax_compat import abstract_mesh
 from meshcut.job.definition import Job, named_leaves
-from meshcut.job.evaluation import COMPARED_BATCHES, NUMBER, SAME_SHAPES
+from meshcut.job.evaluation import NUMBER
 from meshcut.job.user_code import user_code
 from meshcut.passes import DecideOnce, Simplify, run_pass
 from meshcut.rules import decomposition_for, users_code_for
@@ -63,30 +63,16 @@ def import_job(
     `platform` chooses the branches of `lax.platform_dependent`. `saved` names values of the step that join the state.
     Raises BadInput if the job cannot be traced, or could not be run faithfully.
     """
-    to_graph = partial(_to_graph, ConstraintPolicy(abstract_mesh(job.mesh), ignore_constraints), platform)
-    key_data = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
-    from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
-    init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
-    state = init.result
-    state_leaves = of_state(job, state, use_metadata=not ignore_constraints)
-    announce_state(sum(leaf.type.bytes for leaf in state_leaves), "its state")
-    functions = {"init": to_graph(init, replicated({"key": key_data}), state_leaves, effects="ignored")}
-
-    batch = _batch_shapes(job.batch, "batch") if job.batch_shapes is None else jax.tree.map(shape_of, job.batch_shapes)
+    importer = Importer(job, ignore_constraints, platform)
+    state, functions = importer.state, {"init": importer.init()}
+    batch = batch_shapes(job.batch, "batch") if job.batch_shapes is None else jax.tree.map(shape_of, job.batch_shapes)
     step = make_jaxpr(job.step, [state, batch], job.mesh, "step")
-    _require_same_leaves(state, step.result)
-    inputs = state_leaves + by_rules(batch, job.batch_rules, "batch_rules")
-    traced = to_graph(step, inputs, state_leaves + replicated(step.result[1]), batch, len(state_leaves), saved=saved)
-    functions["step"] = replace(traced, owns_state=True)
+    functions["step"] = importer.step(step, saved)
 
     evaluations = []
-    for name, (function, batch) in ({} if saved else _evaluations(job)).items():
-        evaluate = make_jaxpr(function, [state, batch], job.mesh, name)
-        evaluations.append(evaluate)
-        inputs = state_leaves + by_rules(
-            batch, {f"^{NUMBER}$": None, **job.batch_rules}, "batch_rules", allow_unused=True
-        )
-        functions[name] = to_graph(evaluate, inputs, replicated(evaluate.result), batch)
+    for name, batch in ({} if saved else _evaluation_batches(job)).items():
+        evaluations.append(make_jaxpr(job.function(name), [state, batch], job.mesh, name))
+        functions[name] = importer.evaluation(evaluations[-1])
 
     # A step may change the state's weak types or static fields, so that `jax.jit` would trace another program.
     require_one_program(job, step, evaluations)
@@ -97,35 +83,46 @@ def import_job(
     return functions
 
 
-def _evaluations(job: Job) -> dict[str, tuple[Callable[[Any, Any], Any], Any]]:
-    """Returns each function that evaluates, with the shapes of its batch. A short last batch gets its own."""
-    found = {}
-    if job.evaluate and job.eval_batch:
-        found["evaluate"] = job.evaluate, _batch_shapes(job.eval_batch, "eval_batch")
+class Importer:
+    """Traces a job's `init`, and turns the traces of its functions into graphs with the job's annotations."""
+
+    def __init__(self, job: Job, ignore_constraints: bool, platform: str) -> None:
+        self._job = job
+        self._to_graph = partial(_to_graph, ConstraintPolicy(abstract_mesh(job.mesh), ignore_constraints), platform)
+        key_data = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
+        from_key_data = wraps(job.init)(lambda data: job.init(jax.random.wrap_key_data(data)))
+        self._init = make_jaxpr(from_key_data, [key_data], job.mesh, "init")
+        self.state = self._init.result
+        self._leaves = of_state(job, self.state, use_metadata=not ignore_constraints)
+
+    def init(self) -> TracedFunction:
+        """Returns the graph of `init`."""
+        announce_state(sum(leaf.type.bytes for leaf in self._leaves), "its state")
+        return self._to_graph(self._init, replicated({"key": self._init.arguments[0]}), self._leaves, effects="ignored")
+
+    def step(self, trace: Trace, saved: Sequence[str] = ()) -> TracedFunction:
+        """Returns the graph of the step."""
+        _require_same_leaves(self.state, trace.result)
+        state, batch = self._leaves, trace.arguments[1]
+        inputs = state + by_rules(batch, self._job.batch_rules, "batch_rules")
+        traced = self._to_graph(trace, inputs, state + replicated(trace.result[1]), batch, len(state), saved=saved)
+        return replace(traced, owns_state=True)
+
+    def evaluation(self, trace: Trace) -> TracedFunction:
+        """Returns the graph of an evaluation."""
+        batch, rules = trace.arguments[1], {f"^{NUMBER}$": None, **self._job.batch_rules}
+        inputs = self._leaves + by_rules(batch, rules, "batch_rules", allow_unused=True)
+        return self._to_graph(trace, inputs, replicated(trace.result), batch)
+
+
+def _evaluation_batches(job: Job) -> dict[str, Any]:
+    """Returns the shapes of the first batch of each function that evaluates."""
+    found = {"evaluate": batch_shapes(job.eval_batch, "eval_batch")} if job.evaluate and job.eval_batch else {}
     for name, each in job.evaluations.items():
         with user_code(f'reading the data of the evaluation "{name}"', remedy=""):
-            make, length, _, is_computed = each.batches
-        first, last = (_batch_shapes(make, f"{name}'s batch", number) for number in (0, length - 1))
-        found[SET_PREFIX + name] = each.evaluate, first
-        kinds = [{path: (x.dtype, x.ndim) for path, x in named_leaves(one).items()} for one in (first, last)]
-        if kinds[0] != kinds[1]:
-            raise BadInput(
-                f'The last batch of the evaluation "{name}" has {_listed(last)}, and the first has '
-                f"{_listed(first)}. It may be shorter, but needs the same leaves and dtypes."
-            )
-        for number in range(1, 1 if is_computed else min(length - 1, COMPARED_BATCHES)):
-            if leaf_types(other := _batch_shapes(make, f"{name}'s batch", number)) != leaf_types(first):
-                raise BadInput(
-                    f'Batch {number} of the evaluation "{name}" has {_listed(other)}, and the first has '
-                    f"{_listed(first)}. {SAME_SHAPES}"
-                )
-        if leaf_types(last) != leaf_types(first):
-            found[SET_PREFIX + name + LAST_BATCH] = each.evaluate, last
+            make = each.batches.batch
+        found[SET_PREFIX + name] = batch_shapes(make, f"{name}'s batch")
     return found
-
-
-def _listed(batch: Any) -> str:
-    return ", ".join(f"{name} {type}".strip() for name, type in leaf_types(batch).items())
 
 
 def _derive(whole: InitGraph, loaded: Collection[str], init: TracedFunction) -> TracedFunction | None:
@@ -237,7 +234,7 @@ def _fingerprint(graph: Region, settings: Settings) -> Fingerprint:
     return fingerprint(graph, settings, *(code for op in graph.walk() for code in users_code_for(op)))
 
 
-def _batch_shapes(make_batch: Callable[[int], Any], name: str, number: int = 0) -> Any:
+def batch_shapes(make_batch: Callable[[int], Any], name: str, number: int = 0) -> Any:
     """Makes a batch, and returns it as a pytree of `ShapeDtypeStruct`s."""
     with user_code(f"calling {name}({number})"):
         batch = make_batch(number)

@@ -9,6 +9,7 @@ from typing import Any, Protocol
 import jax
 from jax.sharding import PartitionSpec
 
+from meshcut.backends.executable import own_name
 from meshcut.data.for_jax import as_batch_function
 from meshcut.data.placing import for_shapes
 from meshcut.data.schedules import as_feed
@@ -146,7 +147,7 @@ class Job:
 
     def function(self, name: str) -> Callable[..., Any]:
         """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
-        own, *of_set = name.split("/")
+        own, *of_set = own_name(name).split("/")
         return self.evaluations[of_set[0]].evaluate if of_set else getattr(self, own)
 
     def for_a_command(self) -> "Job":

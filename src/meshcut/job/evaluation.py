@@ -13,10 +13,9 @@ from meshcut.data.sources import forget_source
 from meshcut.errors import BadInput
 
 COMPARED_BATCHES = 16
-"""This many of a set's first batches are compared before a run starts, unless the job's own function makes them."""
+"""This many of a set's first batches are looked at before a run starts, unless the job's own function makes them."""
 NUMBER = "_number"
 """The leaf with the number of a PyTorch evaluation's batch, for its random numbers. No `batch_rules` apply to it."""
-SAME_SHAPES = 'Only the last batch may have other shapes. Pad the others alike, as a tokenizer does with "max_length".'
 
 
 class Pass(NamedTuple):
@@ -25,8 +24,11 @@ class Pass(NamedTuple):
     batch: Callable[[int], Any]
     length: int
     """The number of batches."""
-    examples: tuple[int, int] | None = None
-    """The examples in each batch and in the last one, if Meshcut has cut the batches. No shape tells these numbers."""
+    examples: tuple[int, ...] | None = None
+    """The number of examples in each batch, if Meshcut has cut the batches. No shape tells these numbers.
+
+    The last entry is for the last batch. If there are too few, the first stands for all that are left out.
+    """
     is_computed: bool = False
     """Whether the job's own function makes the batches."""
 
@@ -39,15 +41,21 @@ class Pass(NamedTuple):
         """Returns the pass over the first batches."""
         if count is None or count >= self.length:
             return self
-        return self._replace(length=int(count), examples=self.examples and (self.examples[0], self.examples[0]))
+        examples = self.examples and tuple(examples_in(self.examples, at, self.length) for at in range(count))
+        return self._replace(length=int(count), examples=examples)
+
+
+def examples_in(examples: Sequence[int], number: int, length: int) -> int:
+    """Returns the examples in one batch of a pass, given its `Pass.examples`."""
+    return examples[max(number - length + len(examples), 0)]
 
 
 @dataclass(frozen=True, eq=False)
 class Evaluation:
-    """An evaluation over every batch of a data set. Only the last batch may have other shapes than the first.
+    """An evaluation over every batch of a data set. The batches may differ in their sizes.
 
     A plain metric is taken as a mean over its batch's examples. `meshcut.Mean`, `Sum`, `Max` and `Min` mark others.
-    If the job makes the batches itself and the last one has other shapes, every metric needs such a mark.
+    If the job makes the batches itself and they differ in their sizes, every metric needs such a mark.
     """
 
     evaluate: Callable[[Any, Any], Any]

@@ -1,4 +1,4 @@
-"""Makes a dataset's first few batches before anything is compiled, to find ragged rows and changing shapes early.
+"""Makes a dataset's first few batches before anything is compiled, to find ragged rows and changing leaves early.
 
 This only brings a refusal forward. A batch loader checks every batch in any case.
 """
@@ -18,8 +18,8 @@ from meshcut.job.user_code import user_code
 _BATCHES, _ROWS, _ENOUGH_S = 8, 16, 3.0
 
 
-def require_steady_shapes(job: Any, steps: int) -> None:
-    """Raises DataFault if one of the first batches of a library's dataset, or of a collator, is unlike the first."""
+def require_steady_leaves(job: Any, steps: int) -> None:
+    """Raises DataFault if one of the first batches of a library's dataset, or of a collator, has other leaves."""
     feed = feed_of(job.batch)
     if not (feed and feed.may_be_ragged):
         return
@@ -37,8 +37,8 @@ def require_steady_shapes(job: Any, steps: int) -> None:
             if first.get(name) != types.get(name):
                 raise DataFault(
                     f'Batch {number} has {types.get(name, "nothing")} at "{name}", and batch 0 has '
-                    f"{first.get(name, 'nothing')}. The step is compiled for one shape. Pad every batch alike, as a "
-                    'tokenizer does with padding="max_length", or pack documents with meshcut.data.Feed(length=).'
+                    f"{first.get(name, 'nothing')}. Batches may differ in their sizes, but need the same leaves, ranks "
+                    "and dtypes."
                 )
 
 
@@ -48,4 +48,4 @@ def _types_in(job: Any, number: int) -> dict[str, str]:
         for array in arrays.values():
             if isinstance(array, Rows):
                 array[:_ROWS]
-    return {name: f"{jax.dtypes.canonicalize_dtype(x.dtype)}{list(x.shape)}" for name, x in arrays.items()}
+    return {name: f"{jax.dtypes.canonicalize_dtype(x.dtype)} of rank {len(x.shape)}" for name, x in arrays.items()}

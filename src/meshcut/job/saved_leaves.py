@@ -29,6 +29,20 @@ def going_on_from(names: Iterable[str]) -> AbstractContextManager[Any]:
     return context
 
 
+_is_later = jax.make_user_context(False)
+
+
+def after_first_step() -> AbstractContextManager[Any]:
+    """Returns a context in which a step is traced that will never be a run's first. A front end can save work then."""
+    context: AbstractContextManager[Any] = _is_later(True)
+    return context
+
+
+def is_after_first_step() -> bool:
+    """Returns whether this thread is in that context."""
+    return bool(_is_later.value)
+
+
 def saved_leaves() -> frozenset[str]:
     """Returns the names of the saved state's leaves. A new run has none."""
     return frozenset(_names.value)

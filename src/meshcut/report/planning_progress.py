@@ -35,11 +35,13 @@ class _Stages(logging.Handler):
 
 
 @contextmanager
-def planning_progress(say: Callable[[str], None] | None = None, is_prompt: bool = False) -> Iterator[None]:
+def planning_progress(
+    say: Callable[[str], None] | None = None, is_prompt: bool = False, is_over: Callable[[], bool] = bool
+) -> Iterator[None]:
     """Shows the current stage beside a spinner if standard error is a terminal, and otherwise as lines there.
 
     A command that has a display of its own passes `say`, which is then given those lines. An accelerator's compiler
-    takes a minute to certify a plan, so the plan's estimates are shown first.
+    takes a minute to certify a plan, so the plan's estimates are shown first. No stage is shown once it `is_over`.
     """
     unsaid = ["Loading the job"]
 
@@ -48,7 +50,7 @@ def planning_progress(say: Callable[[str], None] | None = None, is_prompt: bool 
 
     def say_if_slow(stage: str, elapsed_s: float) -> None:
         unsaid[:] = [stage]
-        if elapsed_s >= (PROMPT_S if is_prompt else QUIET_FOR_S):
+        if elapsed_s >= (PROMPT_S if is_prompt else QUIET_FOR_S) and not is_over():
             say_now(f"Planning, {elapsed_s:.0f} s so far: {stage}")
 
     def say_estimate(planned: "PlannedFunction", cap_bytes: int | None) -> None:

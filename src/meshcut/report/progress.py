@@ -57,6 +57,9 @@ def notice_for(event: Event, run: RunMetrics) -> str | None:
             return f"Plan {event['plan_hash'][:12]} needs {describe_bytes(event['peak_bytes'])} a worker."
         case "note":
             return str(event["text"])
+        case "shapes_compiled":
+            took, needs = f"{event['seconds']:.1f} s", describe_bytes(event["peak_bytes"])
+            return f"Compiled `{event['function']}` for {event['shapes']} in {took}. The run needs {needs} a worker."
         case "waiting":
             return f"Waiting: {event['reason']}"
         case "slow":

@@ -35,6 +35,8 @@ class RunMetrics:
         self.waiting: str | None = None
         self.stepped_at: float | None = None
         self.usage = Usage()
+        self._after_new_shapes: dict[str, Any] = {}
+        """The fields of `usage` that other shapes have outdated. Rates hold only for the first shapes."""
         self.about: dict[str, Any] = {}
         """The run's identifier, directory, mesh and settings."""
         self._machine = machine
@@ -74,7 +76,13 @@ class RunMetrics:
                 self.usage, self.about = msgspec.convert(event, Usage), event.get("about", {})
             case "usage":
                 with contextlib.suppress(msgspec.ValidationError):
-                    self.usage = msgspec.convert(event, Usage)
+                    self.usage = msgspec.convert({**event, **self._after_new_shapes}, Usage)
+            case "shapes_compiled":
+                self._after_new_shapes["process_bytes"] = event["process_bytes"]
+                self._after_new_shapes["device_bytes"] = self.usage.device_bytes and event["peak_bytes"]
+                if event["function"] == "step":
+                    self._after_new_shapes |= {"examples_per_step": None, "tokens_per_step": None, "model_flops": 0.0}
+                self.usage = msgspec.structs.replace(self.usage, **self._after_new_shapes)
 
     @property
     def step_s(self) -> float | None:

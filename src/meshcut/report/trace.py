@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
-from meshcut.backends.executable import Bucket
+from meshcut.backends.executable import Bucket, own_name
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.history.timeline import Span, Timeline, Tracing
 from meshcut.storage.permissions import write_own_file
@@ -89,7 +89,7 @@ def find_straggler(timeline: Timeline) -> Straggler | None:
     """
     busy_s = {}
     for rank, spans in timeline.spans.items():
-        if steps := [span for span in spans if span.kind == "call" and span.function == "step"]:
+        if steps := [span for span in spans if span.kind == "call" and own_name(span.function) == "step"]:
             busy_s[rank] = statistics.median(span.end_s - span.start_s - span.waited_s for span in steps)
     if not (busy_s and timeline.shows_collectives):
         return None
@@ -183,6 +183,8 @@ class _Labels:
 
     def of(self, span: Span) -> tuple[str, dict[str, Any]]:
         key = span.function, span.collective
+        if span.function not in self._functions:  # Only the workers and the command have had an addition.
+            return f"collective {span.collective}", {}
         if key not in self._known:
             self._known[key] = _describe(self._functions[span.function].collectives[span.collective])
         return self._known[key]

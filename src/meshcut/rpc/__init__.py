@@ -11,7 +11,7 @@ from meshcut.rpc.channel import Channel, adopt, connect
 from meshcut.rpc.frames import ChannelClosed, WrongSecret
 from meshcut.rpc.redundant import RedundantChannel
 from meshcut.rpc.secret import Secret
-from meshcut.rpc.server import Server, listen
+from meshcut.rpc.server import Server, listen, serving_on_a_thread
 
 __all__ = [
     "LOOPBACK",
@@ -27,4 +27,5 @@ __all__ = [
     "connect",
     "connect_blocking",
     "listen",
+    "serving_on_a_thread",
 ]

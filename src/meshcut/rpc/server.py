@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import selectors
 import socket
 import ssl
 import struct
+import threading
 import traceback
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Future
 from typing import Any
 
 from meshcut.errors import BadInput
@@ -171,6 +174,30 @@ async def listen(address: Address, secret: Secret, incoming: Any, handler: Handl
         raise BadInput(f"Cannot listen on {address}: {error.strerror}. Choose another address or port.") from None
     listener.setblocking(False)
     return Server(listener, secret, incoming, handler)
+
+
+@contextlib.contextmanager
+def serving_on_a_thread(secret: Secret, incoming: Any, handler: Handler, name: str) -> Iterator[Address]:
+    """Runs a server on loopback for as long as the context lasts, and yields its address."""
+    started: Future[tuple[Address, Callable[[], object]]] = Future()
+
+    async def serve() -> None:
+        stop, loop = asyncio.Event(), asyncio.get_running_loop()
+        with contextlib.closing(await listen(Address(), secret, incoming, handler)) as server:
+            started.set_result((server.address, lambda: loop.call_soon_threadsafe(stop.set)))
+            await stop.wait()
+
+    def run() -> None:
+        # A forked child would share an epoll instance, and unregister this process's sockets when it cleans up.
+        with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selectors.PollSelector())) as runner:
+            runner.run(serve())
+
+    threading.Thread(target=run, name=name, daemon=True).start()
+    address, stop_serving = started.result(timeout=60)
+    try:
+        yield address
+    finally:
+        stop_serving()
 
 
 def _free_frames(error: BaseException | None) -> None:

@@ -17,13 +17,17 @@ from meshcut.api.checking.result import CheckResult, ForcedRun
 from meshcut.api.in_child import JobFile, Vetting, axis_sizes, is_file
 from meshcut.api.plan_options import PlanOptions, compiler_options
 from meshcut.backends.accelerator.stand_in import with_stand_ins
-from meshcut.backends.executable import Bundle
+from meshcut.backends.additions import with_additions
+from meshcut.backends.executable import Bundle, own_name
 from meshcut.backends.jax.virtual import VirtualMesh, poison_padding, virtual_devices
 from meshcut.compiler import Compiled, Options
+from meshcut.compiler.additions import compile_addition
 from meshcut.compiler.forced import KINDS, Forced, plan_forced_rewrites, start_build
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.errors import BadInput, require_utf8
+from meshcut.frontend.reshaping import Reshaper
 from meshcut.job import Job, as_target
+from meshcut.job.saved_leaves import going_on_from
 from meshcut.job.target_devices import on_host
 from meshcut.job.weights import Patterns, Renamings, Sources, Weights, parse_sources
 from meshcut.planner.explain.advice import unsplit_warnings
@@ -39,6 +43,9 @@ TRANSLATED_STEPS = 8
 """By default a translated job is compared for this many steps, since its Python may do otherwise in later ones."""
 BUILDS_AHEAD = 2
 """How many more of the forced plans are lowered and handed to XLA while the workers run one."""
+
+Loaders = tuple[Callable[[Compiled], MeshCall], list[Callable[[], MeshCall]]]
+"""A function that loads a compiled job onto the mesh, and one for each other plan of its step."""
 
 
 def check(
@@ -128,11 +135,9 @@ def check_job(
         firsts, results, state = (0, *job.shape_changes), [], None
         for first, stop in zip(firsts, (*firsts[1:], firsts[-1] + steps), strict=True):
             plan, count = compiled.later.get(first, compiled), min(steps, stop - first)
-            lockstep, forces = (
-                Lockstep(_from_batch(job, first), plan, start, apart, first),
-                force_rewrites and not first,
-            )
-            results.append(_check_plan(lockstep, plan, state, count, seed, options, virtual, forces))
+            shaped, forces = _from_batch(job, first), force_rewrites and not first
+            lockstep, adding = Lockstep(shaped, plan, start, apart, first), _Adding(shaped, plan, options)
+            results.append(_check_plan(lockstep, adding, state, count, seed, options, virtual, forces))
             state = lockstep.state if apart else None  # The original has one loop, which goes through all the shapes.
     later = zip(firsts[1:], results[1:], strict=True)
     more = [replace(one, stage=f"{one.stage} from batch {first}") for first, each in later for one in each.comparisons]
@@ -148,9 +153,32 @@ def _from_batch(job: Job, first: int) -> Job:
     )
 
 
+class _Adding:
+    """Compiles a job's functions for the other shapes that its batches turn out to have, as `train` would."""
+
+    def __init__(self, job: Job, compiled: Compiled, options: Options) -> None:
+        self.compiled, self._options = compiled, replace(options, cache=False)
+        self._reshaper = Reshaper(job, options.ignore_constraints, compiled.bundle.target.platform)
+        self._reshaper.note_results(compiled.result_shapes["init"], compiled.result_shapes["step"][0])
+
+    def on_mesh(self, own: MeshCall, load: Callable[[Compiled], MeshCall]) -> MeshCall:
+        """Returns a call that also takes the name of an addition."""
+        loaded = cache(lambda name: own if own_name(name) == name else load(self._with(name)))
+        return lambda inputs, name, chore: loaded(name)(inputs, name, chore)
+
+    def _with(self, name: str) -> Compiled:
+        compiled, bundle = self.compiled, self.compiled.bundle
+        with going_on_from(leaf.name for leaf in bundle.state):
+            traced = self._reshaper.trace(name)
+        addition, _, planned = compile_addition(name, traced, bundle, self._options, f"`{own_name(name)}`")
+        assert planned
+        functions = {**compiled.functions, name: planned}
+        return Compiled(with_additions(bundle, [addition]), b"", compiled.cap_bytes, lambda: functions)
+
+
 def _check_plan(
     lockstep: Lockstep,
-    compiled: Compiled,
+    adding: _Adding,
     state: Any,
     steps: int,
     seed: int,
@@ -158,18 +186,22 @@ def _check_plan(
     virtual: bool,
     force_rewrites: bool,
 ) -> CheckResult:
+    compiled = adding.compiled
     if force_rewrites and steps:
         forced = plan_forced_rewrites(compiled.main, options)
     else:
         forced = Forced({}, dict.fromkeys(KINDS, "no step was taken" if force_rewrites else "it was not asked for"))
     on_mesh = _on_virtual_devices if virtual else _on_workers
-    with on_mesh(compiled, list(forced.plans.values())) as loaders, as_target(compiled.bundle.target.accelerator):
-        comparisons, runs = lockstep.compare_run(loaders[0](), steps, seed, state), []
+    accelerator = compiled.bundle.target.accelerator
+    with on_mesh(list(forced.plans.values()), compiled) as (load, loaders), as_target(accelerator):
+        comparisons, runs = lockstep.compare_run(adding.on_mesh(load(compiled), load), steps, seed, state), []
+        if forced.plans and not lockstep.has_last_step:
+            forced = Forced({}, dict.fromkeys(KINDS, "no step has had the shapes that the job was planned for"))
         if forced.plans and not all(each.passed for each in comparisons):
             skipped = dict.fromkeys(KINDS, "the job's own plan fails already")
             return CheckResult(compiled.bundle, comparisons, _warnings(compiled), [], skipped)
-        for (kinds, planned), load in zip(forced.plans.items(), loaders[1:], strict=True):
-            compared = lockstep.compare_last_step(load(), f"step {steps} with {kinds[0]}")
+        for (kinds, planned), load_forced in zip(forced.plans.items(), loaders, strict=False):
+            compared = lockstep.compare_last_step(load_forced(), f"step {steps} with {kinds[0]}")
             runs.append(ForcedRun(kinds, planned.describe_rewrites(), compared))
     return CheckResult(compiled.bundle, comparisons, _warnings(compiled), runs, forced.skipped)
 
@@ -180,8 +212,8 @@ def _warnings(compiled: Compiled) -> list[str]:
 
 
 @contextlib.contextmanager
-def _on_workers(compiled: Compiled, others: Sequence[PlannedFunction]) -> Iterator[list[Callable[[], MeshCall]]]:
-    """Yields a function that loads the job onto a pool of workers, and then one for each other plan of its step."""
+def _on_workers(others: Sequence[PlannedFunction], compiled: Compiled) -> Iterator[Loaders]:
+    """Runs the mesh on a pool of workers."""
 
     @cache
     def started(number: int) -> Callable[[], Compiled]:
@@ -210,13 +242,11 @@ def _on_workers(compiled: Compiled, others: Sequence[PlannedFunction]) -> Iterat
     if compiled.bundle.target.accelerator:  # Its compiler is slow, and no lowering may happen under `as_target`.
         start_up_to(len(others))
     with LocalPool(compiled.bundle.engine) as workers:
-        yield [partial(load, compiled, 1), *(partial(load_other, number) for number in range(len(others)))]
+        yield partial(load, builds_ahead=1), [partial(load_other, number) for number in range(len(others))]
 
 
 @contextlib.contextmanager
-def _on_virtual_devices(
-    compiled: Compiled, others: Sequence[PlannedFunction]
-) -> Iterator[list[Callable[[], MeshCall]]]:
+def _on_virtual_devices(others: Sequence[PlannedFunction], _: Compiled) -> Iterator[Loaders]:
     """Runs the mesh in this process, with padding set to NaN so that a rule which reads it fails the check."""
 
     def load(functions: Mapping[str, PlannedFunction]) -> MeshCall:
@@ -226,7 +256,7 @@ def _on_virtual_devices(
         }
         return lambda inputs, function, _: meshes[function](*inputs)
 
-    yield [partial(load, functions) for functions in (compiled.functions, *({"call": each} for each in others))]
+    yield lambda each: load(each.functions), [partial(load, {"call": each}) for each in others]
 
 
 def _require_enough_memory(bundle: Bundle) -> None:

@@ -23,10 +23,10 @@ from meshcut.api.checking import rounding
 from meshcut.api.checking.comparison import Comparison, Expectation, default_rtol
 from meshcut.api.checking.reference import Reference
 from meshcut.api.checking.variants import with_float32_sums
-from meshcut.backends.executable import LAST_BATCH, SET_PREFIX, Leaf, is_evaluation
+from meshcut.backends.executable import SET_PREFIX, Leaf, is_evaluation
 from meshcut.compiler import Compiled
 from meshcut.data.placing import for_shapes
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, DataFault
 from meshcut.frontend.jax.jaxprs import type_of
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir import Region
@@ -39,6 +39,7 @@ from meshcut.job.user_code import user_code
 from meshcut.metrics.media import HISTOGRAM, IMAGE, kind_of
 from meshcut.runtime.launch.initial_weights import Start
 from meshcut.runtime.launch.local_pool import Chore
+from meshcut.runtime.loader.additions import function_for
 
 logger = logging.getLogger(__name__)
 
@@ -81,12 +82,17 @@ class Lockstep:
         self._with_float32_sums = {name: Reference(with_float32_sums(f), name, axes) for name, f in functions.items()}
         self._last_step = _Run((), None)
 
+    @property
+    def has_last_step(self) -> bool:
+        """Whether it has taken a step with the shapes that the job was compiled for."""
+        return self._last_step.result is not None
+
     def compare_run(self, on_mesh: MeshCall, steps: int, seed: int, before: Any = None) -> list[Comparison]:
         """Returns a comparison for every leaf after `init`, after each step, and after each evaluation.
 
         The steps go on from the state `before`, if one is given.
         """
-        job, bundle = self._job, self._bundle
+        job = self._job
         state, comparisons = self._compare(on_mesh, "init", "init", job.first_key(seed))
         if self._start:
             state, compared = self._load_weights(on_mesh, self._start, state, seed)
@@ -94,18 +100,19 @@ class Lockstep:
             comparisons = kept + compared or comparisons
         compare, state = partial(self._compare, on_mesh), state if before is None else before
         for step in range(steps):
-            arguments = state, _batch(job.batch, step, bundle.batch)
+            arguments = state, _batch(job.batch, step)
             result, compared = compare(f"step {step + 1}", "step", *arguments, number=self._first + step)
-            self._last_step, state = _Run(arguments, result), result[0]
+            state = result[0]
+            if self._taker("step", arguments[1]) == "step":
+                self._last_step = _Run(arguments, result)
             comparisons += compared
         if job.evaluate and job.eval_batch:
-            batch = _batch(job.eval_batch, steps, bundle.functions["evaluate"].inputs[len(bundle.state) :])
+            batch = _batch(job.eval_batch, steps)
             comparisons += compare("evaluate", "evaluate", state, batch, number=steps)[1]
         for name, each in job.evaluations.items():
-            ends = {SET_PREFIX + name: 0, SET_PREFIX + name + LAST_BATCH: each.batches.length - 1}
-            for function in filter(bundle.functions.__contains__, ends):
-                batch = _batch(each.batches.batch, ends[function], bundle.batch_of(function))
-                comparisons += compare(function, function, state, batch, number=ends[function])[1]
+            for number in sorted({0, each.batches.length - 1}):
+                batch, stage = _batch(each.batches.batch, number), SET_PREFIX + name + "/last" * bool(number)
+                comparisons += compare(stage, SET_PREFIX + name, state, batch, number=number)[1]
         self.state = state
         return comparisons
 
@@ -137,11 +144,21 @@ class Lockstep:
         Given the `number` of the batch, each leaf that the job's original knows is compared with that as well.
         """
         result = cache(partial(self._references[function], *arguments))
-        got = on_mesh(_arrays(arguments), function, result)
+        got = on_mesh(
+            _arrays(arguments), function if number is None else self._taker(function, arguments[1], not number), result
+        )
         theirs: Mapping[str, Any] = {}
         if self._job.original and self._apart and number is not None:
             theirs = self._job.original.run(function, arguments[0], number, self._apart)
         return result(), self._judge(got, stage, function, _Run(arguments, result()), theirs)
+
+    def _taker(self, function: str, batch: Any, is_first: bool = False) -> str:
+        """Returns the name of the compiled function that takes a batch."""
+        try:
+            arrays = dict(zip(named_leaves(batch), _arrays(batch), strict=True))
+            return function_for(function, arrays, self._bundle.batch_of(function), is_first)
+        except DataFault as fault:
+            raise BadInput(f"A batch for `{function}` is unlike the first: {fault}") from None
 
     def _judge(
         self, got: list[np.ndarray], stage: str, function: str, reference: _Run, theirs: Mapping[str, Any]
@@ -213,16 +230,11 @@ def _arrays(tree: Any) -> list[np.ndarray]:
     return [array.astype(jax.dtypes.canonicalize_dtype(array.dtype), copy=False) for array in arrays]
 
 
-def _batch(make_batch: Callable[[int], Any], step: int, leaves: Sequence[Leaf]) -> Any:
-    """Returns a batch with its lazily loaded arrays read in, after checking it against the compiled `leaves`."""
+def _batch(make_batch: Callable[[int], Any], step: int) -> Any:
+    """Returns a batch with its lazily loaded arrays read in."""
 
     def loaded(leaf: Any) -> Any:
         return leaf if isinstance(leaf, jax.Array) or np.isscalar(leaf) else np.asarray(leaf).copy()
 
     with user_code(f"making batch {step}"), for_shapes():  # No stream is read up to a late change of shapes.
-        batch = jax.tree.map(loaded, make_batch(step))
-    arrays = zip(named_leaves(batch), _arrays(batch), strict=True)
-    found = {name: (array.shape, array.dtype.name) for name, array in arrays}
-    if found != (expected := {leaf.name: (leaf.shape, leaf.dtype) for leaf in leaves}):
-        raise BadInput(f"Batch {step} has {found}, but batch 0 has {expected}. Give every batch the same arrays.")
-    return batch
+        return jax.tree.map(loaded, make_batch(step))

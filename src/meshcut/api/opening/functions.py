@@ -4,8 +4,9 @@ A function may read anything, so it is traced at each call, and is new if its gr
 that only its arguments count, and is traced once for each signature.
 """
 
+import secrets
 from collections.abc import Callable, Hashable
-from functools import cache, cached_property, partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import jax
@@ -13,24 +14,22 @@ import numpy as np
 
 from meshcut.api.jitting.on_workers import restored_result
 from meshcut.backends.effects import Effect, Transcript, count_arrays
-from meshcut.compiler import Compiled
-from meshcut.compiler.calls import MOST_KEPT, CallableBundle
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
-from meshcut.frontend.jax.jaxprs import make_jaxpr, shape_of
-from meshcut.frontend.jax.signatures import same_signature
 from meshcut.frontend.trace import trace_on_state
 from meshcut.jax_compat import trace_settings
-from meshcut.job import Job, as_target
 from meshcut.job.calls import Arguments
-from meshcut.job.target_devices import on_host
+from meshcut.runtime.launch.additions import PlanAdditions
+
+MOST_KEPT = 256
+"""This is more than a worker holds, so no worker has a function that is forgotten here."""
 
 
 class Function(NamedTuple):
     """A certified function."""
 
     name: str
-    """Its name in the bundle."""
+    """The name of its addition."""
     result_shapes: Any
     restore: Callable[[Any], Any]
     effects: tuple[Effect, ...] = ()
@@ -56,15 +55,16 @@ def as_pytree(shapes: Any, arrays: list[np.ndarray]) -> Any:
 class Functions:
     """Traces and certifies a caller's functions."""
 
-    def __init__(self, job: Job, compiled: Compiled, ignores_constraints: bool, has_stand_ins: bool) -> None:
-        self.bundle = CallableBundle(compiled, has_stand_ins)
-        self._job, self._target, self._ignores_constraints = job, compiled.bundle.target, ignores_constraints
-        self._shapes = compiled.result_shapes
+    def __init__(self, additions: PlanAdditions) -> None:
+        self._additions = additions
         self._known: dict[Hashable, tuple[Function, object]] = {}
+        self._names: dict[Hashable, str] = {}
+        """The name of the addition for each graph."""
 
     def find(self, function: Callable[..., Any], arguments: Arguments, steps_done: int) -> Function:
         """Returns a function for these arguments and the state after so many steps. It may raise DoesNotFit."""
-        states, first_repeated = self._states
+        with self._additions.tracing():
+            states, first_repeated = self._additions.reshaper.states
         age = min(steps_done, first_repeated + (steps_done - first_repeated) % (len(states) - first_repeated))
         trace = cache(partial(self._trace, function, arguments, states[age]))
         call = arguments.signature, age, trace_settings()
@@ -75,42 +75,48 @@ class Functions:
             key = call, _identity(function)
         else:
             traced = trace()[0]
-            key = call, traced.fingerprint.digest, jax.tree.structure(traced.result_shapes), repr(traced.effects)
+            key = call, _graph_of(traced), jax.tree.structure(traced.result_shapes)
         found = self._known.pop(key)[0] if key in self._known else None
-        if not (found and found.name in self.bundle):
+        if not (found and self._additions.encoded(found.name)):
             traced, restore = trace()
-            with on_host():
-                name = self.bundle.certify(traced, title_of(function))
-            found = Function(name, traced.result_shapes, restore, traced.effects)
+            found = Function(self._certify(traced, title_of(function)), traced.result_shapes, restore, traced.effects)
         self._known[key] = found, function  # While it is held here, no other function can have its `id`.
         if len(self._known) > MOST_KEPT:
-            del self._known[next(iter(self._known))]
-        self.bundle.note_use(found.name)
+            self._forget(self._known.pop(next(iter(self._known)))[0].name)
         return found
+
+    def _certify(self, traced: TracedFunction, title: str) -> str:
+        """Returns the name of a graph's addition, after compiling it if need be. No other command has that name."""
+        name = self._names.get(graph := _graph_of(traced)) or f"call/{secrets.token_hex(8)}"
+        if not self._additions.encoded(name):
+            try:
+                self._additions.add(name, traced, title)
+            except DoesNotFit as error:
+                raise DoesNotFit(f"{error}\nThe run goes on.") from None
+        self._names[graph] = name
+        return name
+
+    def _forget(self, name: str) -> None:
+        if all(each.name != name for each, _ in self._known.values()):
+            self._names = {graph: each for graph, each in self._names.items() if each != name}
+            self._additions.forget(name)
 
     def _trace(
         self, function: Callable[..., Any], arguments: Arguments, state: Any
     ) -> tuple[TracedFunction, Callable[[Any], Any]]:
         """Returns a function's graph, and what turns its results into the caller's."""
-        title, platform = title_of(function), self._target.platform
-        with on_host(), as_target(self._target.accelerator):
+        additions = self._additions
+        mesh, platform = additions.job.mesh, additions.bundle.target.platform
+        with additions.tracing():
             in_jax, restore = arguments.translate(function)
-            given = state, *arguments.arrays
-            return trace_on_state(in_jax, title, given, self._job.mesh, self._ignores_constraints, platform), restore
+            given, is_free = (state, *arguments.arrays), additions.options.ignore_constraints
+            return trace_on_state(in_jax, title_of(function), given, mesh, is_free, platform), restore
 
-    @cached_property
-    def _states(self) -> tuple[list[Any], int]:
-        """The signatures that the state takes from step 0 on, and the position of the one that follows the last.
 
-        A step may change a leaf's weak type or a static field, and a function must see what it would on one device.
-        """
-        job, states, state = self._job, [self._shapes["init"]], self._shapes["step"][0]
-        while not (known := [at for at, each in enumerate(states) if same_signature(each, state)]):
-            states.append(state)
-            with on_host(), as_target(self._target.accelerator):
-                batch = jax.tree.map(shape_of, job.batch(0) if job.batch_shapes is None else job.batch_shapes)
-                state = make_jaxpr(job.step, [state, batch], job.mesh, "step").result[0]
-        return states, known[0]
+def _graph_of(traced: TracedFunction) -> Hashable:
+    """Returns what two functions have in common only if one addition can serve both."""
+    leaves = tuple((leaf.name, leaf.type) for leaf in (*traced.inputs, *traced.outputs))
+    return traced.fingerprint.digest, leaves, repr(traced.effects)
 
 
 def title_of(function: Callable[..., Any]) -> str:

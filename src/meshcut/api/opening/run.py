@@ -33,7 +33,7 @@ from meshcut.report.run_metrics import RunMetrics
 from meshcut.runtime.history.events import Observer
 from meshcut.runtime.launch.driven import DrivenRun
 from meshcut.runtime.loader import unseen_errors
-from meshcut.runtime.loader.batch_loader import checked_arrays
+from meshcut.runtime.loader.additions import function_for
 from meshcut.runtime.loader.parcels import Answer
 from meshcut.runtime.protocol import caller
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
@@ -78,7 +78,7 @@ def open(
         request = Request.of(job, mesh, devices, settings, 0, run_dir, cluster, options)
         training = request.training(monitor.say, is_imported=True)
         own: list[Observer] = [monitor, Notices(figures)] if observers is None else [monitor]
-        return Run(DrivenRun(training, cluster, own, observers or ()), training, stack.pop_all())
+        return Run(DrivenRun(training, cluster, own, observers or ()), stack.pop_all())
 
 
 class Run:
@@ -88,19 +88,16 @@ class Run:
     a second Ctrl-C interrupts the job's `batch`.
     """
 
-    def __init__(self, driven: DrivenRun, training: runtime.Training, stack: contextlib.ExitStack) -> None:
+    def __init__(self, driven: DrivenRun, stack: contextlib.ExitStack) -> None:
         self.result: runtime.TrainResult | None = None
         """Once the run is closed, its last commit, its digest and its figures."""
         self._driven, self._stack, self._pid = driven, stack, os.getpid()
         self._turn, self._is_open, self._is_settled = threading.RLock(), True, True
-        assert driven.prepared.for_caller
-        self._job, compiled = driven.prepared.for_caller
+        self._additions = driven.additions
+        self._job, self._bundle = self._additions.job, self._additions.bundle
         self._dialect = self._job.dialect or JaxDialect(self._job)
         stack.enter_context(self._dialect.opened())
-        ignores_constraints = training.compiler_options["ignore_constraints"]
-        self._functions = Functions(self._job, compiled, ignores_constraints, training.stand_in)
-        self._bundle, self._metric_shapes = driven.prepared.program.bundle, compiled.result_shapes["step"][1]
-        self._program = ""
+        self._functions = Functions(self._additions)
         self._owed: caller.Step | None = None
         self._checked_job = with_checked_batches(self._job)
         atexit.register(self._close_after)
@@ -122,24 +119,27 @@ class Run:
 
     @property
     def peak_bytes(self) -> int:
-        """The bound on a worker's memory that the cap applies to, with the functions that it has loaded."""
-        return self._bundle.peak_bytes
+        """The bound on a worker's memory that the cap applies to, with the functions and shapes so far."""
+        return self._additions.bounds["peak_bytes"]
 
     @property
     def process_bytes(self) -> int:
         """The same for a worker's resident memory."""
-        return self._bundle.process_bytes
+        return self._additions.bounds["process_bytes"]
 
     def step(self, batch: Any = _OWN_BATCH) -> Any:
-        """Takes one step, on this batch or else on the job's own, and returns its metrics."""
+        """Takes one step, on this batch or else on the job's own, and returns its metrics.
+
+        A batch of new shapes is compiled for first. If that raises DoesNotFit or BadInput, the run can go on.
+        """
         with self._using():
             step = self.steps_done
             if batch is not _OWN_BATCH:
-                arrays = self._arrays_of(self._dialect.batch(batch, step))
-                answer = self._ask(caller.Step(arrays, sum(array.nbytes for array in arrays)))
+                request = self._compiled(self._request_for(self._dialect.batch(batch, step)))
+                answer = self._ask(request)
             else:
-                answer = self._take_own_step(step)
-            return as_pytree(self._metric_shapes, answer.arrays)
+                request, answer = self._take_own_step(step)
+            return as_pytree(self._additions.metric_shapes[request.function], answer.arrays)
 
     def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         """Returns `function(state, *args, **kwargs)`, computed on the workers. The state stays as it is.
@@ -153,12 +153,9 @@ class Run:
         with self._using():
             arguments = self._dialect.arguments(args, kwargs, title_of(function), self.steps_done)
             found = self._functions.find(function, arguments, self.steps_done)
-            if found.name not in self._bundle.functions:
-                bundle = self._functions.bundle.with_latest()
-                self._program, self._bundle = self._driven.load(bundle), bundle
-            leaves = self._bundle.functions[found.name].inputs[len(self._bundle.state) :]
+            leaves = self._additions.bundle_with(found.name).batch_of(found.name)
             arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
-            return found.results(self._ask(caller.Call(arrays, found.name, self._program)).arrays)
+            return found.results(self._ask(caller.Call(arrays, found.name)).arrays)
 
     def commit(self) -> int:
         """Saves the state, and returns its step once the commit is durable."""
@@ -231,21 +228,21 @@ class Run:
     def _reading(self) -> Reading:
         return Reading(self._checked_job.batch, self._driven.prepared.cursors.now)
 
-    def _take_own_step(self, step: int) -> Answer:
+    def _take_own_step(self, step: int) -> tuple[caller.Step, Answer]:
         """Makes the job's own batch on this thread, whose settings and locks it may need, and takes its step."""
         unseen_errors.raise_those_before(self._job.batch, step + 1)
         with deferring_ctrl_c():
             self._owed = self._make_step(step)
             self._is_settled = False
         request, self._owed = self._owed, None
-        return self._ask(request)
+        return request, self._ask(self._compiled(request))
 
     def _make_step(self, step: int) -> caller.Step:
         """Makes, places and hashes the job's own batch, as a loader would."""
         try:
             identity = self._identity
             with user_code(f"running batch({step})", remedy=""), self._reading.batch(step) as made:
-                arrays = self._arrays_of(self._checked_job.batch(step))
+                request = self._request_for(self._checked_job.batch(step))
                 if self._job.confirm_step:
                     self._job.confirm_step(step)
         except BaseException as error:
@@ -256,23 +253,31 @@ class Run:
             if isinstance(error.__cause__, SystemExit):  # SIGTERM has come, and the job is not at fault.
                 raise error.__cause__ from None
             raise
-        named = {leaf.name: array for leaf, array in zip(self._bundle.batch, arrays, strict=True)}
+        named = {leaf.name: array for leaf, array in zip(self._bundle.batch, request.arguments, strict=True)}
         hashes = BatchHashes(identity | hashing.hash_plain_arrays("batch", named), reached=made.reached())
-        return caller.Step(HashedBatch(arrays, hashes), sum(array.nbytes for array in arrays))
+        return request._replace(arguments=HashedBatch(request.arguments, hashes))
 
     def _take_owed_step(self) -> None:
         """Takes a step for which Ctrl-C came while its batch was being made."""
         if request := self._owed:
             self._owed = None
-            self._ask(request)
+            self._ask(self._compiled(request))
 
-    def _arrays_of(self, batch: Any) -> list[np.ndarray]:
-        """Returns a copy of a batch's leaves, since it may be replayed after the caller has reused its buffers."""
+    def _request_for(self, batch: Any) -> caller.Step:
+        """Returns a step on a copy of a batch, since it may be replayed after the caller has reused its buffers."""
+        named, leaves = hashing.arrays_of(batch), self._bundle.batch
         try:
-            arrays = checked_arrays(batch, self._bundle.batch)
+            function = function_for("step", named, leaves, is_first=not self._driven.steps_done)
         except BadInput as problem:
             raise BadInput(f"The step cannot take this batch: {problem}") from None
-        return [_copied(arrays[leaf.name], leaf) for leaf in self._bundle.batch]
+        arrays = [_copied(named[leaf.name], leaf) for leaf in leaves]
+        return caller.Step(arrays, sum(array.nbytes for array in arrays), function)
+
+    def _compiled(self, request: caller.Step) -> caller.Step:
+        """Returns a request once the step has been compiled for its shapes."""
+        if not self._additions.is_known(request.function):
+            self._additions.add_shapes(request.function)
+        return request
 
 
 def _copied(array: Any, leaf: Leaf) -> np.ndarray:

@@ -1,7 +1,8 @@
 """A bundle's functions on one accelerator. The bundle has their certified StableHLO, and no machine code."""
 
+import itertools
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 
 import jax
@@ -11,7 +12,7 @@ from meshcut.backends.accelerator import nans, self_test
 from meshcut.backends.accelerator.compiler import device_bytes, prepare_for
 from meshcut.backends.accelerator.machine_code import Member, Module, load_modules
 from meshcut.backends.executable import Bundle
-from meshcut.backends.host.client import LocalDevice
+from meshcut.backends.host.client import CpuClient, LocalDevice
 from meshcut.backends.interface import BlockIndex, Writer
 from meshcut.support.units import describe_bytes
 
@@ -25,12 +26,8 @@ class AcceleratorFunctions:
     """Loads and calls a bundle's functions. Blocks stay on the device, and reach the host only through `view`."""
 
     def __init__(self, bundle: Bundle, device: LocalDevice, platform_name: str, member: Member | None = None) -> None:
-        self._device = device
-        ranks = sorted(device.pjrt.devices(), key=lambda each: each.process_index)
-        modules = {}
-        for name, each in bundle.functions.items():
-            prepare_for(each.code)
-            modules[name] = Module(each.code, each.code.decode, ranks, each.xla_options)
+        self._device, self._member, self._loads = device, member, itertools.count(1)
+        modules = self._modules_of(bundle)
         if "init" in modules and (shapes := nans.counted_blocks(bundle.state)):
             text, own = partial(nans.counter_module, shapes, platform_name), device.pjrt.local_devices()
             modules[_NAN_COUNTER] = Module(repr(shapes).encode(), text, own, modules["init"].options)
@@ -41,6 +38,22 @@ class AcceleratorFunctions:
         self._executables = load_modules(modules, device.pjrt, member)
         if platform_name == "cuda":
             _report_excess(bundle, max(device_bytes(self._executables[name]) for name in bundle.functions))
+
+    def add(self, bundle: Bundle) -> None:
+        """Loads a bundle's functions beside the others. All ranks must call this together."""
+        if isinstance(self._device, CpuClient):
+            self._device.load_libraries(bundle)
+        self._executables |= load_modules(self._modules_of(bundle), self._device.pjrt, self._member, next(self._loads))
+
+    def drop(self, names: Collection[str]) -> None:
+        """Unloads some functions."""
+        self._executables = {name: each for name, each in self._executables.items() if name not in names}
+
+    def _modules_of(self, bundle: Bundle) -> dict[str, Module]:
+        ranks = sorted(self._device.pjrt.devices(), key=lambda each: each.process_index)
+        for each in bundle.functions.values():
+            prepare_for(each.code)
+        return {name: Module(x.code, x.code.decode, ranks, x.xla_options) for name, x in bundle.functions.items()}
 
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """Runs a function to its end. Results beyond its declared outputs come last."""

@@ -51,18 +51,21 @@ class Member(NamedTuple):
     """Its number on its machine."""
 
 
-def load_modules(modules: Mapping[str, Module], client: Any, member: Member | None) -> dict[str, Any]:
-    """Returns the modules' executables, loaded on a PJRT client. All members of a group must call this together."""
+def load_modules(modules: Mapping[str, Module], client: Any, member: Member | None, serial: int = 0) -> dict[str, Any]:
+    """Returns the modules' executables, loaded on a PJRT client. All members of a group must call this together.
+
+    `serial` counts the group's earlier calls.
+    """
     loader = _Loader(modules, client)
     loader.load_cached()
     if member and member.group.size > 1:
-        _share(loader, member.group.client, member.slot)
+        _share(loader, member.group.client, member.slot, serial)
     for name in loader.missing:
         loader.compile(name)
     return loader.executables
 
 
-def _share(loader: "_Loader", service: Any, slot: int) -> None:
+def _share(loader: "_Loader", service: Any, slot: int, serial: int) -> None:
     """Takes a worker through the three steps. Machines of different kinds have different keys, and share nothing."""
 
     def is_first_to_claim(name: str) -> bool:
@@ -77,13 +80,13 @@ def _share(loader: "_Loader", service: Any, slot: int) -> None:
 
     for name in filter(is_first_to_claim, loader.code):
         post(name)
-    service.wait_at_barrier("posted", _NEVER_MS)
+    service.wait_at_barrier(f"posted {serial}", _NEVER_MS)
     for name in filter(is_first_to_claim, loader.missing):
         loader.compile(name)
         post(name)
     if slot == 0:
         fetch_missing()
-    service.wait_at_barrier("fetched", _NEVER_MS)
+    service.wait_at_barrier(f"fetched {serial}", _NEVER_MS)
     loader.load_cached()
     fetch_missing()
 

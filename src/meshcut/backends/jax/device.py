@@ -12,12 +12,13 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
 
 import jax
 import numpy as np
+from msgspec.structs import replace
 
 from meshcut import _gloo, _progress
 from meshcut.backends.executable import Bundle
@@ -95,6 +96,7 @@ class XlaDevice:
         self._call_numbers = itertools.count()
         self._running_call: _Call | None = None
         self._called: set[str] = set()
+        self._added: set[str] = set()
         platform.prepare_worker()
         with open(os.devnull, "w") as nowhere:  # Gloo announces every connection that it makes.
             os.dup2(nowhere.fileno(), sys.stdout.fileno())
@@ -123,6 +125,18 @@ class XlaDevice:
         client = self._run("connect", lambda: self._driver.open(join_group(*membership), slot), CONNECT_TIMEOUT_S)
         self._run("greet", lambda: greet(self._bundle, self._driver_for, client), CONNECT_TIMEOUT_S)
         self._runner = Runner(self._bundle, self._run("load", lambda: self._driver.load(client), COMPILE_TIMEOUT_S))
+        self._client = client
+
+    def add(self, bundle: Bundle, name: str) -> None:
+        self._driver_for(bundle).check(self._setup.slots or 1)
+        alone = replace(bundle, functions={name: bundle.functions[name]})
+        self._run("load", lambda: self._runner.add(alone), COMPILE_TIMEOUT_S)
+        self._run("greet", lambda: greet(alone, self._driver_for, self._client), COMPILE_TIMEOUT_S)
+        self._added.add(name)
+
+    def drop(self, names: Collection[str]) -> None:
+        self._runner.drop(names)
+        self._added, self._called = self._added.difference(names), self._called.difference(names)
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         Status.forget()
@@ -220,7 +234,7 @@ class XlaDevice:
         # Workers find each other through the coordination service, and on a crowded machine that takes many seconds.
         position = call, status.reports, relayed_bytes() if call and call.kind in ("connect", "greet") else 0
         idle_s = monitors.host.stalled_s(elapsed_s, position if is_watched else None, not is_computing)
-        if call is None or call.kind not in self._bundle.functions:
+        if call is None or not self._is_function(call):
             return idle_s
         self._fault = self._fault or status.fault(call.kind)
         if is_computing and idle_s > self._setup.silence_s:
@@ -239,8 +253,11 @@ class XlaDevice:
         A CPU reports before each collective. Only a function's first call may have other things to wait for until then.
         """
         if status.reports:
-            return call.kind in self._bundle.functions and bool(status.is_computing)
+            return self._is_function(call) and bool(status.is_computing)
         return call.kind in self._called and not self._bundle.target.accelerator
+
+    def _is_function(self, call: _Call) -> bool:
+        return call.kind in self._bundle.functions or call.kind in self._added
 
     def _report_cut(self, cut: Silence) -> None:
         self._fault = DeviceFault(FaultKind.LINK, str(cut), cut.peer)

@@ -1,6 +1,6 @@
 """Runs the XLA backend's executables in a worker."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -25,6 +25,10 @@ class FailedCheck(MeshcutError):
 
 class Functions(Protocol):
     """A bundle's functions, loaded on one device. Each method is that of `Device`, on stacks of one block."""
+
+    def add(self, bundle: Bundle) -> None: ...
+
+    def drop(self, names: Collection[str]) -> None: ...
 
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]: ...
 
@@ -93,6 +97,15 @@ class Runner:
     def __init__(self, bundle: Bundle, functions: Functions) -> None:
         self._functions = functions
         self._output_counts = {name: len(each.outputs) for name, each in bundle.functions.items()}
+
+    def add(self, bundle: Bundle) -> None:
+        """Loads a bundle's functions beside the others."""
+        self._functions.add(bundle)
+        self._output_counts |= {name: len(each.outputs) for name, each in bundle.functions.items()}
+
+    def drop(self, names: Collection[str]) -> None:
+        """Unloads some functions."""
+        self._functions.drop(names)
 
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
         """Runs a function to its end. It cannot be interrupted."""

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 import numpy as np
@@ -104,6 +104,15 @@ class CpuDevice:
         self.transport.connect(run, generation, peers, timeout_s, self._link_silence_s)
         self._failed_connects = 0
 
+    def add(self, bundle: Bundle, name: str) -> None:
+        self._platform.check_machine(bundle)
+        self._planned_rank = None  # The next generation needs the message plans of the bundle alone.
+        self._runner.functions.add(bundle)
+        self.transport.widen(bundle, name, self._link_silence_s)
+
+    def drop(self, names: Collection[str]) -> None:
+        self._runner.functions.drop(names)
+
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         return self._runner.call(function, blocks)
 
@@ -161,8 +170,8 @@ class CpuDevice:
         # The agent would find this hang only once the arithmetic needs the transfer, which may be much later.
         self._background.sample(self.transport.busy_thread())
         if self._background.seconds >= self._silence_s:
-            reason = f"the thread that transfers for worker {self._planned_rank} is paused or blocked"
-            self.transport.fail(TransportFault("hung", reason, self._planned_rank), generation)
+            reason = f"the thread that transfers for worker {self._runner.rank} is paused or blocked"
+            self.transport.fail(TransportFault("hung", reason, self._runner.rank), generation)
         silence, waited_s = self.transport.longest_silence(), self.transport.progress().waited_s
         thread_silence_s = time.monotonic() - self._background.ran_at
         if silence is None:

@@ -29,30 +29,30 @@ class Runner:
         platform.check_machine(bundle)
         self.rank = rank
         self._transport = transport
-        self._functions = LoadedFunctions(bundle, process_client(), platform)
+        self.functions = LoadedFunctions(bundle, process_client(), platform)
 
     def call(self, name: str, blocks: Sequence[Block]) -> list[Block]:
         """Runs a function to its end. Donated blocks are gone afterwards, even if the call is aborted."""
         token, rank = self.put(self._transport.token), self.put(np.array(self.rank, np.int32))
         self._transport.next_invocation()
         try:
-            return self._functions.call(name, [*blocks, token, rank])
+            return self.functions.call(name, [*blocks, token, rank])
         except jax.errors.JaxRuntimeError as error:
             self._transport.raise_if_failed()
             raise MeshcutError(f"Device {self.rank} could not run {name!r}: {error}") from None
 
     def put(self, array: np.ndarray) -> Block:
         """Copies an array to the device."""
-        return self._functions.put(array)
+        return self.functions.put(array)
 
     def fill(self, shape: tuple[int, ...], dtype: np.dtype, write: Writer) -> Block:
         """Makes a block whose elements `write` sets in place."""
-        return self._functions.fill(shape, dtype, write)
+        return self.functions.fill(shape, dtype, write)
 
     def view(self, block: Block) -> np.ndarray:
         """Returns a block as a read-only array, without a copy."""
-        return self._functions.view(block)
+        return self.functions.view(block)
 
     def count_nans(self, blocks: Sequence[Block], indices: Sequence[BlockIndex]) -> list[int]:
         """Counts the NaNs in a part of each block."""
-        return self._functions.count_nans(blocks, indices)
+        return self.functions.count_nans(blocks, indices)

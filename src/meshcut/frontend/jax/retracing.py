@@ -23,8 +23,8 @@ from meshcut.data.reading import Through
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.equivalence import ValueNumbering
 from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
-from meshcut.frontend.jax.signatures import Change, describe_change, leaf_types, same_signature
-from meshcut.job.definition import Job
+from meshcut.frontend.jax.signatures import Change, describe_change, leaf_types, same_signature, with_shapes
+from meshcut.job.definition import Job, named_leaves
 
 MOST_SIGNATURES = 32
 """A state whose signature has not repeated after this many steps is taken to change for ever."""
@@ -76,10 +76,15 @@ def require_one_program(job: Job, step: Trace, evaluations: Sequence[Trace] = ()
     states = [initial]
     Retracer(job, step).follow_state(step.result[0], batch, states)
     for evaluate in evaluations:
-        retracer, eval_batch = Retracer(job, evaluate), evaluate.arguments[1]
-        for state in states[1:]:
-            retracer.require_same_program(state, eval_batch, "step changes the state", describe_change(initial, state))
+        require_same_for_each_state(job, evaluate, states)
     return states
+
+
+def require_same_for_each_state(job: Job, evaluate: Trace, states: Sequence[Any]) -> None:
+    """Raises BadInput unless an evaluation of the first of these states is the same program for the others."""
+    retracer, batch = Retracer(job, evaluate), evaluate.arguments[1]
+    for state in states[1:]:
+        retracer.require_same_program(state, batch, "step changes the state", describe_change(states[0], state))
 
 
 def with_checked_batches(job: Job) -> Job:
@@ -97,7 +102,8 @@ class CheckedBatches:
     If the job declares `batch_shapes`, the step was compiled for those, so they take the place of batch 0.
     After a change of shapes, the batch `first` does.
     `name` is the batch function's name in the job, and `consumer` that of the function which takes its batches.
-    Batches with other leaves, shapes or dtypes pass through. Whoever copies them into buffers reports those.
+    A batch of other shapes is compared with the first one's types in those shapes, for which it will be compiled.
+    Batches with other leaves or dtypes pass through. Whoever copies them into buffers reports those.
     """
 
     def __init__(self, job: Job, consumer: str, name: str, first: int = 0):
@@ -106,6 +112,7 @@ class CheckedBatches:
         declared = job.batch_shapes if name == "batch" and not first else None
         self._has_first, self._first = declared is not None, jax.tree.map(shape_of, declared)
         self._accepted: deque[Any] = deque(maxlen=MOST_SIGNATURES)
+        self._reshaped: dict[tuple[tuple[int, ...], ...], CheckedBatches] = {}
 
     def __call__(self, step: int) -> Any:
         if not self._has_first and step != self._number:
@@ -118,6 +125,8 @@ class CheckedBatches:
     def check(self, batch: Any, label: str) -> Any:
         """Returns a batch from anywhere, after comparing it with the first. Errors call it `label`."""
         shapes = jax.tree.map(shape_of, batch)
+        if (for_these_shapes := self._for_shapes_of(shapes)) is not self:
+            return for_these_shapes.check(batch, label)
         is_known = any(same_signature(shapes, each) for each in (self._first, *self._accepted))
         if not is_known and leaf_types(shapes) == leaf_types(self._first):
             if list(leaf_types(shapes)) != list(leaf_types(self._first)):  # Traces are compared by position.
@@ -128,6 +137,18 @@ class CheckedBatches:
             self._require_same_program(shapes, f"{label} differs from {self._name}({self._number})")
             self._accepted.append(shapes)
         return batch
+
+    def _for_shapes_of(self, batch: Any) -> "CheckedBatches":
+        own, given = named_leaves(self._first), named_leaves(batch)
+        if own.keys() != given.keys() or any(given[name].ndim != leaf.ndim for name, leaf in own.items()):
+            return self
+        sizes = tuple(given[name].shape for name in own)
+        if sizes == tuple(leaf.shape for leaf in own.values()):
+            return self
+        if sizes not in self._reshaped:
+            other = self._reshaped[sizes] = CheckedBatches(self._job, self._consumer, self._name, self._number)
+            other._has_first, other._first = True, with_shapes(self._first, sizes)
+        return self._reshaped[sizes]
 
     def _require_same_program(self, batch: Any, cause: str) -> None:
         """Tries a new signature of the batch with every signature that the state is known to take."""

@@ -4,6 +4,7 @@ A signature is more than shapes and dtypes. It includes the containers, their st
 `eqx.field(static=True)`), and whether each leaf is weakly typed, as a Python number is.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import jax
@@ -34,6 +35,16 @@ def same_signature(one: Any, other: Any) -> bool:
         return [(leaf.shape, leaf.dtype, leaf.weak_type) for leaf in jax.tree.leaves(tree)]
 
     return _structure(one) == _structure(other) and types(one) == types(other)
+
+
+def with_shapes(tree: Any, shapes: Iterable[tuple[int, ...]]) -> Any:
+    """Returns a pytree of `ShapeDtypeStruct`s with other shapes. That of a typed key may be given as it is stored."""
+    leaves, structure = jax.tree.flatten(tree)
+    reshaped = [
+        jax.ShapeDtypeStruct(shape[: leaf.ndim], leaf.dtype, weak_type=leaf.weak_type)
+        for leaf, shape in zip(leaves, shapes, strict=True)
+    ]
+    return jax.tree.unflatten(structure, reshaped)
 
 
 def describe_change(before: Any, after: Any) -> Change:

@@ -10,13 +10,13 @@ import jax
 import jax.numpy as jnp
 from jax.sharding import PartitionSpec
 
-from meshcut.backends.executable import LAST_BATCH, SET_PREFIX
+from meshcut.backends.executable import SET_PREFIX
 from meshcut.data import placing
 from meshcut.data.reading import Through
 from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches.datasets import as_batch_function, one_pass
-from meshcut.frontend.torch.batches.delivery import Batches, shapes_of
+from meshcut.frontend.torch.batches.delivery import Batches
 from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.eager import EagerPyTorch
 from meshcut.frontend.torch.exports.describe import describe_folder
@@ -33,7 +33,7 @@ from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
 from meshcut.job.evaluation import Evaluation, Pass
 from meshcut.job.model_folder import ModelFolder
-from meshcut.job.saved_leaves import STEPS, saved_leaves
+from meshcut.job.saved_leaves import STEPS, is_after_first_step, saved_leaves
 from meshcut.job.user_code import user_code
 from meshcut.system.garbage import without_garbage_collection
 
@@ -115,10 +115,10 @@ def job(
                 init=lambda key: program().init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
                 init_reading=lambda key, read: program().init(key, read),
                 batch=Through(make_batch, it.batch),
-                step=lambda state, batch: program().step(state, batch),
-                evaluate=(lambda state, batch: program().evaluate("evaluate", state, batch)) if evaluate else None,
-                eval_batch=(lambda n: it.wall.evaluation_batch([eval_batches], n, n)) if eval_batches else None,
-                evaluations={name: with_program(program) for name, with_program in sets.items()},
+                step=lambda state, batch: it.program_for(number, "step", batch).step(state, batch),
+                evaluate=partial(it.evaluate, number, "evaluate") if evaluate else None,
+                eval_batch=(lambda n: it.wall.evaluation_batch("evaluate", n, n)) if eval_batches else None,
+                evaluations={name: for_number(number) for name, for_number in sets.items()},
                 batch_rules=batch_rules or {},
                 original=original,
                 model_folder=it.model_folder,
@@ -167,35 +167,37 @@ class _Translation:
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
         self._programs: dict[tuple[int, tuple[str, ...]], Program] = {}
 
-    def add_evaluation(self, name: str, given: Evaluation) -> Callable[[Callable[[], Program]], Evaluation]:
-        """Adds an evaluation of the model, and returns a function that makes one of a program's state of it.
-
-        Its last batch gets its own recording if need be.
-        """
+    def add_evaluation(self, name: str, given: Evaluation) -> Callable[[int], Evaluation]:
+        """Adds an evaluation of the model. It returns a function that makes one of the state, given a `program`'s."""
         whole, doing = one_pass(given, name), f'reading the data of the evaluation "{name}"'
 
         def given_pass() -> Pass:
             with user_code(doing, remedy=""):
                 return whole()
 
-        def last_number() -> int:
-            return given_pass().length - 1
-
         make = given.data if inspect.isroutine(given.data) else lambda number: whole().batch(number)
-        first, last = (Batches(make, f"{name}'s batch", number, is_numbered=True) for number in (0, last_number))
-        name = SET_PREFIX + name
-        self.evaluations |= {name: (given.evaluate, first), name + LAST_BATCH: (given.evaluate, last)}
+        function = SET_PREFIX + name
+        self.evaluations[function] = given.evaluate, Batches(make, f"{name}'s batch", is_numbered=True)
 
-        def with_program(program: Callable[[], Program]) -> Evaluation:
-            def evaluate(state: Any, batch: Any) -> Any:
-                return program().evaluate(name + LAST_BATCH * (shapes_of(batch) != first.shapes), state, batch)
+        def batch(number: int) -> Any:
+            return self.wall.evaluation_batch(function, number, steps=1)
 
-            def batch(number: int) -> Any:
-                return self.wall.evaluation_batch([first, last], number, steps=1)
+        read_pass = partial(self.read_data, given_pass)
+        return lambda number: _OfProgram(partial(self.evaluate, number, function), batch, given=read_pass)
 
-            return _OfProgram(evaluate, batch, given=lambda: self.read_data(given_pass))
+    def evaluate(self, number: int, function: str, state: Any, batch: Any) -> Any:
+        return self.program_for(number, function, batch).evaluate(function, state, batch)
 
-        return with_program
+    def program_for(self, number: int, function: str, batch: Mapping[str, Any]) -> Program:
+        """Returns the `program`, with one of its functions recorded again if that gets a batch of other shapes."""
+        program = self.program(number)
+        if not (shapes := self.wall.batches_of(number, function).other_shapes(batch)):
+            return program
+        saved = saved_leaves()
+        flags = self._flags(saved) if saved else ()
+        with jax.core.eval_context(), without_garbage_collection():
+            run = self.wall.with_shapes(flags, number, function, shapes, not is_after_first_step())
+            return self._program(number, flags).reshaped(run, number, function, saved)
 
     def program(self, number: int) -> Program:
         """Returns the program for the shapes of a batch, and for the state that the run goes on from."""

@@ -31,7 +31,7 @@ from meshcut.data.sources import Source, Streamed, recording_sources
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job import Job, hashing
 from meshcut.job.data_sample import DataSample
-from meshcut.job.first_batches import require_steady_shapes
+from meshcut.job.first_batches import require_steady_leaves
 from meshcut.job.going_on import GoingOn, Old
 from meshcut.job.hashes import DataRecord
 from meshcut.project.code import JobCode
@@ -67,7 +67,7 @@ class DataCheck:
                 "Make each batch from its step alone, as with np.random.default_rng(step)."
             )
         if not (beginning.step or training.caller_port or training.inspect):
-            require_steady_shapes(job, training.steps)
+            require_steady_leaves(job, training.steps)
         self._job, self._training, self._beginning, self._feed = job, training, beginning, feed_of(job.batch)
         self._sources = [*sources, *called]
         every = [*self._sources, *(self._feed.given if self._feed else ())]

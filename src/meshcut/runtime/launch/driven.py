@@ -7,7 +7,6 @@ import contextlib
 import contextvars
 import dataclasses
 import queue
-import secrets
 import signal
 import threading
 import time
@@ -16,21 +15,18 @@ from functools import partial
 from typing import Any
 
 from msgspec import UNSET
-from msgspec.structs import replace
 
-from meshcut.backends.executable import Bundle
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.history.events import Event, Observer
-from meshcut.runtime.launch.plans import uses_bucket, with_bucket_client
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training
 from meshcut.runtime.launch.result import TrainResult
 from meshcut.runtime.launch.train import conclude, launch, located
-from meshcut.runtime.loader.parcels import Answer
+from meshcut.runtime.loader.parcels import Answer, Parcels
 from meshcut.runtime.os.addresses import open_side_listener
 from meshcut.runtime.os.supervisor import Interrupted, Signals
 from meshcut.runtime.protocol.caller import Commit, Reply, Request, Settle
-from meshcut.runtime.protocol.calls import NO_LAST_STEP, WITH_CALLS
+from meshcut.runtime.protocol.calls import NO_LAST_STEP
 from meshcut.runtime.services.caller import CallerService
 from meshcut.system.stop_signals import deferring_ctrl_c
 
@@ -62,7 +58,9 @@ class DrivenRun:
             self._launched, self.prepared = launched, launched.prepared
             if decode := reporter.decode:
                 reporter.decode = lambda tokens: self._errands.submit(partial(decode, tokens)).result()
-            self._service = CallerService(listener, launched.secret, self.prepared.program)
+            assert self.prepared.additions
+            self.additions = self.prepared.additions.own
+            self._service = CallerService(listener, launched.secret, Parcels(self.additions.bundle_with))
             stack.callback(self._service.close)
             self._supervisor.start()
             stack.callback(self._abandon)
@@ -91,14 +89,6 @@ class DrivenRun:
         while (reply := self._await(replies)) is None:
             pass
         return self._unwrap(reply)
-
-    def load(self, bundle: Bundle) -> str:
-        """Makes a program of a bundle that has the run's functions and more, and returns its id for calls to name."""
-        own = self.prepared.program
-        bundle = with_bucket_client(bundle, uses_bucket(self._launched.training.run_dir, own.weights, own.parent))
-        name = secrets.token_hex(8)  # Agents outlive a caller that is killed, and keep a program whose id is the same.
-        self._service.offer(program := replace(own, id=f"{own.id}{WITH_CALLS}{name}", bundle=bundle))
-        return program.id
 
     def close(self, is_patient: bool = True) -> TrainResult:
         """Commits the steps so far, and ends the run.

@@ -16,6 +16,7 @@ import os
 import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -249,11 +250,14 @@ def launch(
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path, events_dir)
     results = stack.enter_context(contextlib.closing(processes.MemoryFile("plans")))
     setup = msgspec.structs.replace(setup, plans=msgspec.structs.replace(setup.plans, results_path=results.path))
+    assert prepared.additions
+    prepared.additions.announce = partial(reporter.record, "shapes_compiled")
+    command = stack.enter_context(prepared.additions.served(setup.plans, secret, reporter.errands))
     verifies = is_done and may_be_repeat and not storage.is_shared
     config = msgspec.structs.replace(
         setup.config, verifies_last_commit=verifies, damage=damage, log_length_at_start=log_length
     )
-    coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at))
+    coordinator.begin(msgspec.structs.replace(setup, config=config, proposal_at=log.proposal_at, command=command))
     patience.close()  # From here on a signal no longer interrupts a wait.
     return Launched(training, cluster, prepared, log, secret, coordinator, agent, reporter, signals, idle)
 
@@ -261,7 +265,7 @@ def launch(
 def conclude(launched: Launched) -> TrainResult:
     """Supervises a run to its end, and returns its result or raises its error."""
     training, cluster, prepared, log, _, coordinator, agent, reporter, signals, idle = launched
-    storage, bundle = cluster.storage(training.run_dir), prepared.worst_bundle
+    storage = cluster.storage(training.run_dir)
     outcome = wait_for_outcome(
         coordinator, agent, signals, reporter, not cluster.secret_file, bool(training.caller_port)
     )
@@ -298,7 +302,7 @@ def conclude(launched: Launched) -> TrainResult:
         # After a hand-over the command may have seen steps of the next leader's, which that one owes.
         seen = min(reporter.furthest_step, training.steps) if signals.received and has_run_ended else 0
         exit_code_of_stop(stopped_by, max(seen, outcome.unsaved or 0), outcome.committed_step)
-    return reporter.result(bundle, outcome, stopped_by)
+    return reporter.result(prepared.worst_bundle, outcome, stopped_by)
 
 
 def _as_logged(outcome: Outcome, log: commits.CommitLog, stopped_by: int) -> Outcome:

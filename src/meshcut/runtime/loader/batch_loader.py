@@ -17,10 +17,9 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-import jax
 from msgspec.structs import replace
 
-from meshcut.backends.executable import Leaf
+from meshcut.backends.executable import SET_PREFIX, Bundle, Leaf
 from meshcut.commits.retries import with_retries
 from meshcut.data import Rows
 from meshcut.data.reading import Reading
@@ -30,8 +29,7 @@ from meshcut.errors import BadInput, BrokenRule, DataFault, MeshcutError
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.job import Job, JobSpec, as_target, hashing, load_job
 from meshcut.job.data_sample import DataSample, find_other_leaf
-from meshcut.job.evaluation import SAME_SHAPES
-from meshcut.job.hashes import Kind, Parts, find_change
+from meshcut.job.hashes import Kind, Parts, add, find_change
 from meshcut.job.jax_settings import set_jax_settings
 from meshcut.job.user_code import user_code
 from meshcut.project import command, entering
@@ -39,14 +37,15 @@ from meshcut.project.code import JobCode
 from meshcut.rpc import BlockingChannel, ChannelClosed, Secret
 from meshcut.runtime.config import ChildSetup, JobSource, Program
 from meshcut.runtime.loader import cpu_features
+from meshcut.runtime.loader.additions import Superseded, Takers
 from meshcut.runtime.loader.outages import through_outages
 from meshcut.runtime.loader.program_file import read_program
 from meshcut.runtime.loader.remote_job import RemoteJob
-from meshcut.runtime.loader.ring import BatchRing, eval_leaves
-from meshcut.runtime.loader.sets import batch_at
+from meshcut.runtime.loader.ring import BatchRing
 from meshcut.runtime.os.request_queue import RequestQueue
 from meshcut.runtime.protocol.batch_hashes import ADVICE, BatchHashes
 from meshcut.runtime.protocol.messages import (
+    AdditionReady,
     BatchesReady,
     CannotLoad,
     Cause,
@@ -57,6 +56,7 @@ from meshcut.runtime.protocol.messages import (
     SetBatchReady,
     ToLoader,
 )
+from meshcut.runtime.protocol.set_batches import place_in_sets
 from meshcut.system import orphans, processes
 from meshcut.system.streams import drop_unwritable_output
 from meshcut.system.threads import start_helper
@@ -89,6 +89,7 @@ class BatchLoader:
         """A leaf of batch(0) that the command saw with other values."""
         self._has_made_a_batch = False
         self._is_needed = threading.Event()
+        self._takers = Takers(channel.send)
         self._requests = RequestQueue[ToLoader](channel, on_arrival=self._note_generation)
 
     def run(self) -> None:
@@ -104,11 +105,12 @@ class BatchLoader:
                 signal.pause()
         with as_target(program.job.accelerator):
             while request := self._requests.next():
-                if isinstance(request, MakeSetBatches):
-                    self._make_set_batches(program, request.generation)
-                elif isinstance(request, MakeBatches):
-                    self._make_batches(program, request)
-                else:  # The same job goes on with another plan.
+                if isinstance(request, MakeBatches):
+                    with contextlib.suppress(Superseded):
+                        self._make_set_batches(program, request.generation)
+                        if not isinstance(request, MakeSetBatches):
+                            self._make_batches(program, request)
+                elif isinstance(request, Load):  # The same job goes on with another plan.
                     program, self._ring, self._set_ring = self._read_program(request), None, None
 
     def _send_heartbeats(self) -> None:
@@ -119,7 +121,8 @@ class BatchLoader:
                 read = self._records_read - told
                 told += read
                 is_held = isinstance(self._job, RemoteJob) and self._job.is_held
-                self._channel.send(Heartbeat(count, time.monotonic(), records_read=read, is_held=is_held))
+                waits = {"is_held": is_held, "awaits_addition": self._takers.is_waiting}
+                self._channel.send(replace(Heartbeat(count, time.monotonic(), records_read=read), **waits))
                 time.sleep(self._setup.timing.heartbeat_s)
 
     def _note_progress(self, is_behind: bool) -> None:
@@ -136,8 +139,10 @@ class BatchLoader:
         if isinstance(request, MakeSetBatches):
             self._wanted_sets.append(request)
         if isinstance(request, MakeBatches):
-            self._newest_generation = request.generation
+            self._newest_generation = self._takers.newest_generation = request.generation
             self._is_needed.set()
+        if isinstance(request, AdditionReady):
+            self._takers.answers.put(request)
 
     def _load(self) -> Program:
         """Waits for the program, and builds its job.
@@ -195,6 +200,8 @@ class BatchLoader:
                 if is_new and request.known.get(step - 1):  # It must go on with the same data.
                     self._make_step(program, request, step - 1, ring=None)
                 hashes = self._make_step(program, request, step, self._ring)
+            except Superseded:
+                raise
             except MeshcutError as error:
                 if command.needs_a_new_process():
                     logger.warning("The batch loader starts again. %s", error)
@@ -219,15 +226,15 @@ class BatchLoader:
                     self._channel.send(self._make_set_batch(program, request, number))
 
     def _make_set_batch(self, program: Program, request: MakeSetBatches, number: int) -> SetBatchReady:
-        bundle, batch = program.bundle, batch_at(number - 1, program.set_lengths, program.bundle)
+        bundle, (name, within) = program.bundle, place_in_sets(number - 1, program.set_lengths)
         if self._set_ring is None or self._set_ring.ranks != request.ranks:
             self._set_ring = BatchRing(self._feed_file, bundle, request.ranks, self._setup.slots, is_for_sets=True)
         try:
             with user_code("reading its data", remedy=""):
-                made, write = self._job.batch_of_set(*batch[:2]), partial(self._set_ring.write, number, batch.function)
-                hashes = BatchHashes(
-                    *_take_in(made, "eval_batch", bundle.batch_of(batch.function), request, write, SAME_SHAPES)
-                )
+                made, write = self._job.batch_of_set(name, within), partial(self._set_ring.write, number)
+                hashes = self._take_in(made, bundle, SET_PREFIX + name, request, write)
+        except Superseded:
+            raise
         except MeshcutError as error:
             self._failed_to_evaluate = request.generation
             return SetBatchReady(request.generation, number, BatchHashes({}), str(error), _cause_of(error))
@@ -240,22 +247,19 @@ class BatchLoader:
         """
         if self._identity is None:
             self._identity = self._identify(program)
+        make, made_all = partial(self._make_batch, program.bundle, step, request, ring), [BatchHashes(self._identity)]
+        has_evaluate = "evaluate" in program.bundle.functions
         if program.only_evaluates:
-            leaves, has_batch = eval_leaves(program.bundle), "evaluate" in program.bundle.functions
-            own, checked = (
-                self._make_batch("eval_batch", step, leaves, request, ring, step - 1) if has_batch else ({}, {})
-            )
-            return BatchHashes(self._identity | own, checked)
+            return _joined([*made_all, make("eval_batch", step - 1)] if has_evaluate else made_all)
         if isinstance(self._job, RemoteJob):
             self._job.feeds_workers = True
         with self._reading_for(request).batch(step - 1) as made:
-            own, checked = self._make_batch("batch", step, program.bundle.batch, request, ring, step - 1)
+            made_all.append(make("batch", step - 1))
         if confirm := getattr(self._job, "confirm_step", None):
             confirm(step - 1)
-        if program.evaluates_after(step) and "evaluate" in program.bundle.functions:
-            more = self._make_batch("eval_batch", step, eval_leaves(program.bundle), request, ring, step)
-            own, checked = own | more[0], checked | more[1]
-        hashes = BatchHashes(self._identity | own, checked, made.reached())
+        if program.evaluates_after(step) and has_evaluate:
+            made_all.append(make("eval_batch", step))
+        hashes = replace(_joined(made_all), reached=made.reached())
         if change := find_change(request.known.get(step, {}), hashes.totals, step):
             raise BadInput(f"{change}. {ADVICE}")
         if self._unlike_the_commands is not None:
@@ -267,11 +271,38 @@ class BatchLoader:
         return hashes
 
     def _make_batch(
-        self, kind: Kind, step: int, leaves: Sequence[Leaf], request: MakeBatches, ring: BatchRing | None, number: int
-    ) -> tuple[Parts, Parts]:
-        write = partial(ring.write, step, "step" if kind == "batch" else "evaluate") if ring else None
-        with user_code(f"running {kind}({number})", remedy=""):
-            return _take_in(getattr(self._job, kind)(number), kind, leaves, request, write)
+        self, bundle: Bundle, step: int, request: MakeBatches, ring: BatchRing | None, maker: str, number: int
+    ) -> BatchHashes:
+        function, write = "step" if maker == "batch" else "evaluate", partial(ring.write, step) if ring else None
+        with user_code(f"running {maker}({number})", remedy=""):
+            return self._take_in(getattr(self._job, maker)(number), bundle, function, request, write, step == 1)
+
+    def _take_in(
+        self,
+        batch: Any,
+        bundle: Bundle,
+        function: str,
+        request: MakeBatches,
+        write: Callable[..., None] | None,
+        is_first: bool = False,
+    ) -> BatchHashes:
+        """Finds the function for any kind of batch, and writes the batch. Returns the hashes of what it has loaded."""
+        arrays = hashing.arrays_of(batch)
+        kind: Kind = "batch" if function == "step" else "eval_batch"
+        taker = self._takers.of(bundle, request.generation, function, arrays, is_first)
+        own, checked = hashing.hash_plain_arrays(kind, arrays), Parts()
+        lazy = [(leaf, arrays[leaf.name]) for leaf in taker.leaves if isinstance(arrays[leaf.name], Rows)]
+        for leaf, rows in lazy:
+            arrays[leaf.name] = loaded = _LoadedRows(rows, _spans(leaf, request.ranks))
+            own |= loaded.hashes(kind, leaf)
+        if write:
+            write(taker.name, taker.leaves, arrays)
+        for leaf, rows in lazy:
+            if write and not rows.same_everywhere:
+                others = _spans(leaf, request.checked_ranks) - _spans(leaf, request.ranks)
+                with contextlib.suppress(Exception):  # A machine need not have the files of another's rows.
+                    checked |= _LoadedRows(rows, others).hashes(kind, leaf)
+        return BatchHashes(own, checked, functions=taker.hash)
 
     def _identify(self, program: Program) -> Parts:
         """Returns the hashes that every step repeats, and compares the first batch with the command's."""
@@ -307,29 +338,11 @@ def _cause_of(error: MeshcutError) -> Cause:
     return Cause.RULE if isinstance(error, BrokenRule) else Cause.ERROR
 
 
-def _take_in(
-    batch: Any,
-    kind: Kind,
-    leaves: Sequence[Leaf],
-    request: MakeBatches,
-    write: Callable[[dict[str, Any]], None] | None,
-    advice: str = "",
-) -> tuple[Parts, Parts]:
-    """Checks any kind of batch and writes it. Returns the hashes of this machine's parts and of those it checks."""
-    arrays = checked_arrays(batch, leaves, advice)
-    own, checked = hashing.hash_plain_arrays(kind, arrays), Parts()
-    lazy = [(leaf, arrays[leaf.name]) for leaf in leaves if isinstance(arrays[leaf.name], Rows)]
-    for leaf, rows in lazy:
-        arrays[leaf.name] = loaded = _LoadedRows(rows, _spans(leaf, request.ranks))
-        own |= loaded.hashes(kind, leaf)
-    if write:
-        write(arrays)
-    for leaf, rows in lazy:
-        if write and not rows.same_everywhere:
-            others = _spans(leaf, request.checked_ranks) - _spans(leaf, request.ranks)
-            with contextlib.suppress(Exception):  # A machine need not have the files of another's rows.
-                checked |= _LoadedRows(rows, others).hashes(kind, leaf)
-    return own, checked
+def _joined(parts: Sequence[BatchHashes]) -> BatchHashes:
+    """Returns the hashes of a step, given those of each of its batches."""
+    own = {part: value for each in parts for part, value in each.own.items()}
+    checked = {part: value for each in parts for part, value in each.checked.items()}
+    return BatchHashes(own, checked, functions=add(each.functions for each in parts))
 
 
 def _spans(leaf: Leaf, ranks: Sequence[int]) -> set[tuple[int, int]]:
@@ -357,23 +370,6 @@ def _prepare_batches(job: Any, source: JobSource) -> None:
     if isinstance(job, Job) and job.prepare_batches:
         with as_target(source.accelerator):
             job.prepare_batches()
-
-
-def checked_arrays(batch: Any, leaves: Sequence[Leaf], advice: str = "") -> dict[str, Any]:
-    """Returns a batch's arrays by leaf name, and refuses one that the program was not compiled for."""
-    arrays = hashing.arrays_of(batch)
-    advice = advice or (
-        "Every batch must have the leaves, shapes and dtypes of the first; pad the last one if it is short. "
-        "To change them on purpose, list the batch in the job's `shape_changes`."
-    )
-    if arrays.keys() != {leaf.name for leaf in leaves}:
-        raise DataFault(f"it has the leaves {list(arrays)}, not {[leaf.name for leaf in leaves]}. {advice}")
-    for leaf in leaves:
-        array = arrays[leaf.name]
-        if array.shape != leaf.shape or leaf.dtype not in (array.dtype, jax.dtypes.canonicalize_dtype(array.dtype)):
-            found, wanted = f"{array.dtype}{list(array.shape)}", f"{leaf.dtype}{list(leaf.shape)}"
-            raise DataFault(f"its leaf {leaf.name!r} is {found}, not {wanted}. {advice}")
-    return arrays
 
 
 def die_at_stop_signals() -> None:

@@ -31,11 +31,15 @@ class Errands:
         self.is_running = False
         """Whether the caller is inside one of them."""
         self.on_submit: Callable[[], object] = lambda: None
-        self._waiting = queue.Queue[tuple[Future[Any], Callable[[], Any]]]()
+        self._waiting = queue.Queue[tuple[Future[Any], Callable[[], Any], bool]]()
+        self._is_dispensable = False
 
-    def submit(self, function: Callable[[], T]) -> Future[T]:
-        """Has the caller call a function when it next waits for Meshcut. If that is interrupted, it is cancelled."""
-        self._waiting.put((result := Future[T](), function))
+    def submit(self, function: Callable[[], T], is_dispensable: bool = False) -> Future[T]:
+        """Has the caller call a function when it next waits for Meshcut. If that is interrupted, it is cancelled.
+
+        One that `is_dispensable` is interrupted as soon as the run has ended.
+        """
+        self._waiting.put((result := Future[T](), function, is_dispensable))
         self.on_submit()
         return result
 
@@ -64,7 +68,7 @@ class Errands:
 
     def _run_next(self, patience_s: float) -> None:
         try:
-            result, function = self._waiting.get(timeout=patience_s)
+            result, function, self._is_dispensable = self._waiting.get(timeout=patience_s)
         except queue.Empty:
             return
         try:
@@ -89,10 +93,14 @@ class Errands:
             if self.is_running and end.done():
                 raise _RunHasEnded
 
+        def start_timer(_: object) -> None:
+            timer.interval = 0.0 if self.is_running and self._is_dispensable else PATIENCE_S
+            timer.start()
+
         timer = threading.Timer(PATIENCE_S, signal.pthread_kill, (threading.get_ident(), signal.SIGURG))
         timer.daemon = True
         previous = signal.signal(signal.SIGURG, interrupt)
-        end.add_done_callback(lambda _: timer.start())
+        end.add_done_callback(start_timer)
         try:
             yield
         finally:

@@ -10,13 +10,13 @@ of its copy, so the caller can compare the replicas. The caller and the workers 
 import functools
 import itertools
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import xxhash
 
-from meshcut.backends.executable import Bundle
+from meshcut.backends.executable import Bundle, own_name
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
 from meshcut.runtime.loader.block_files import write_block
@@ -24,7 +24,9 @@ from meshcut.runtime.loader.ring import BlockLayout
 from meshcut.runtime.protocol.calls import Order
 from meshcut.sharding import Box, Sharding
 
-ORDER_BYTES = 256
+_ORDER_BYTES = 256
+"""The room for an order, besides the name of its function."""
+_MOST_LAYOUTS = 4096
 _COSTS = 2
 """A rank's figures are this many words for what the call cost, and then a hash for each result."""
 
@@ -46,11 +48,14 @@ class Parcel:
         executable = bundle.functions[function]
         given = executable.inputs if is_stateless else bundle.batch_of(function)
         self.arguments = BlockLayout(given if has_arguments else (), ranks)
-        self.results = bundle.metrics if function == "step" and not is_stateless else executable.outputs
+        self.results = executable.outputs
+        if own_name(function) == "step" and not is_stateless:
+            self.results = bundle.results_of(function)[len(bundle.state) :]
         self.ranks = ranks
         self.holders = [_first_holders(leaf.sharding, leaf.shape, bundle.mesh.size) for leaf in self.results]
         """For each result and each rank of the mesh, the first rank that has the same block."""
-        self.results_at = end = ORDER_BYTES + self.arguments.size_bytes
+        self.arguments_at = _header_bytes(function)
+        self.results_at = end = self.arguments_at + self.arguments.size_bytes
         end += 8 * len(ranks) * (_COSTS + len(self.results))
         self._result_at: dict[tuple[int, int], int] = {}
         for (index, leaf), rank in itertools.product(enumerate(self.results), ranks):
@@ -77,10 +82,13 @@ class Parcel:
 
 
 class Parcels:
-    """The layouts of one bundle, each worked out once."""
+    """The layouts of a run's functions. `bundle_with` takes the name of one, and returns a bundle that has it."""
 
-    def __init__(self, bundle: Bundle, is_stateless: bool = False) -> None:
-        self._layout = functools.cache(functools.partial(Parcel, bundle, is_stateless))
+    def __init__(self, bundle_with: Callable[[str], Bundle], is_stateless: bool = False) -> None:
+        def lay_out(function: str, has_arguments: bool, ranks: tuple[int, ...]) -> Parcel:
+            return Parcel(bundle_with(function), is_stateless, function, has_arguments, ranks)
+
+        self._layout = functools.lru_cache(_MOST_LAYOUTS)(lay_out)
 
     def of(self, order: Order, ranks: tuple[int, ...]) -> Parcel:
         """Returns the layout of an order on the machine with these ranks."""
@@ -105,14 +113,18 @@ class Parcels:
 
 def order_header(order: Order) -> bytes:
     """Returns the first bytes of an order's file."""
-    return bytes(frames.encode(order).ljust(ORDER_BYTES))
+    return bytes(frames.encode(order).ljust(_header_bytes(order.function)))
 
 
 def read_order(file: int) -> Order:
     """Returns the order that a file is for."""
-    header, start = os.pread(file, ORDER_BYTES, 0), frames.LENGTH.size
-    order: Order = frames.decode(header[start : start + frames.body_bytes(header[:start])], Order)
+    body_bytes = frames.body_bytes(os.pread(file, frames.LENGTH.size, 0))
+    order: Order = frames.decode(os.pread(file, body_bytes, frames.LENGTH.size), Order)
     return order
+
+
+def _header_bytes(function: str) -> int:
+    return _ORDER_BYTES * (2 + len(function.encode()) // _ORDER_BYTES)
 
 
 @functools.lru_cache(maxsize=256)

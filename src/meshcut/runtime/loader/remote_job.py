@@ -8,12 +8,10 @@ errands.py).
 import asyncio
 import contextlib
 import math
-import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from functools import partial
-from typing import Any, cast
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -183,24 +181,12 @@ class _Maker:
 @contextlib.contextmanager
 def serve_batches(job: Job, secret: rpc.Secret, errands: Errands, has_loop: bool) -> Iterator[rpc.Address]:
     """Takes requests for the job's batches for as long as the context lasts, and yields the address."""
-    started: Future[tuple[rpc.Address, Any]] = Future()
-    maker = _Maker(job, errands, has_loop)
-
-    async def serve() -> None:
-        stop, loop = asyncio.Event(), asyncio.get_running_loop()
-        with contextlib.closing(await rpc.listen(rpc.Address(), secret, Request, maker.answer)) as server:
-            started.set_result((server.address, lambda: loop.call_soon_threadsafe(stop.set)))
-            await stop.wait()
-
-    threading.Thread(target=lambda: asyncio.run(serve()), name="meshcut-batches", daemon=True).start()
-    address, stop_serving = started.result(timeout=60)
-    try:
-        yield address
-    except MeshcutError as error:
-        unseen_errors.drop_shown(job.batch, error)
-        raise
-    finally:
-        stop_serving()
+    with rpc.serving_on_a_thread(secret, Request, _Maker(job, errands, has_loop).answer, "meshcut-batches") as address:
+        try:
+            yield address
+        except MeshcutError as error:
+            unseen_errors.drop_shown(job.batch, error)
+            raise
 
 
 async def _send(channel: rpc.Channel, reply: Reply) -> None:

@@ -9,18 +9,22 @@ The batch loader and the workers each compute this arrangement for themselves, s
 that the blocks were cut for, as well as n. There is no lock, because the agent asks for step n + depth only once every
 worker on the machine has finished step n.
 
+A batch of other shapes than the bundle's lies far off in the file, where only the pages that are written take memory.
+It follows the name of the function that is to take it, and its usual place has only the length of that name.
+
 The batches of whole data sets have a second ring, each of whose entries holds one batch of any of them.
 """
 
+import functools
 import os
 import struct
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
 
-from meshcut.backends.executable import Bundle, Leaf
+from meshcut.backends.executable import Bundle, Leaf, own_name
 from meshcut.runtime.loader.block_files import block_of, read_block, write_block
 from meshcut.sharding import Box
 
@@ -30,6 +34,9 @@ MIN_BATCHES_AHEAD = 3
 MAX_BATCHES_AHEAD = 64
 
 _LABEL = struct.Struct("<qQ")
+_NAME_BYTES = struct.Struct("<Q")
+_FAR_BYTES = 1 << 36
+_MOST_LAYOUTS = 256
 
 
 def batches_ahead(bundle: Bundle, workers: int) -> int:
@@ -113,22 +120,49 @@ class BatchRing:
         ).items():
             start, layout = _LABEL.size if is_for_sets else self._entry_bytes, BlockLayout(leaves, ranks)
             self._layouts[function] = start, layout
-            self._entry_bytes = max(self._entry_bytes, start + layout.size_bytes)
+            self._entry_bytes = max(self._entry_bytes, start + _NAME_BYTES.size + layout.size_bytes)
+        self._other_layout = functools.lru_cache(_MOST_LAYOUTS)(lambda leaves: BlockLayout(leaves, ranks))
 
-    def write(self, step: int, function: str, arrays: Mapping[str, Any]) -> None:
-        """Copies this machine's blocks of one function's batch, which is given as whole arrays by leaf name."""
-        start, (offset, layout) = step % self.depth * self._entry_bytes, self._layouts[function]
-        os.pwrite(self._file, _LABEL.pack(step, self._cut), start)
-        layout.write(self._file, start + offset, arrays)
+    def write(self, step: int, name: str, leaves: tuple[Leaf, ...], arrays: Mapping[str, Any]) -> None:
+        """Copies this machine's blocks of a batch, given as whole arrays by leaf name, for its `taker`."""
+        os.pwrite(self._file, _LABEL.pack(step, self._cut), step % self.depth * self._entry_bytes)
+        (usual, far), encoded = self._places(step, own_name(name)), b"" if name in self._layouts else name.encode()
+        os.pwrite(self._file, _NAME_BYTES.pack(len(encoded)), usual)
+        os.pwrite(self._file, encoded, far)
+        start, layout = self._blocks_of(step, name, leaves)
+        layout.write(self._file, start, arrays)
 
-    def read(self, step: int, function: str, rank: int) -> list[np.ndarray]:
-        """Returns a rank's blocks of a step's batch for a function, in the order of its leaves."""
-        start, (offset, layout) = step % self.depth * self._entry_bytes, self._layouts[function]
-        arrays = layout.read(self._file, start + offset, rank)
-        # As in a seqlock, the label is written first and read last, so it vouches for everything that was read.
-        if os.pread(self._file, _LABEL.size, start) != _LABEL.pack(step, self._cut):
-            raise RuntimeError(f"The batch of step {step} was overwritten, or was cut for another plan.")
+    def taker(self, step: int, function: str) -> str:
+        """Returns the name of what is to take a step's batch for one of the bundle's functions."""
+        usual, far = self._places(step, function)
+        length = os.pread(self._file, _NAME_BYTES.size, usual)
+        self._require_label(step)
+        name = os.pread(self._file, _NAME_BYTES.unpack(length)[0], far)
+        self._require_label(step)
+        return name.decode() or function
+
+    def read(self, step: int, name: str, leaves: tuple[Leaf, ...], rank: int) -> list[np.ndarray]:
+        """Returns a rank's blocks of a step's batch, in the order of the leaves of its `taker`."""
+        start, layout = self._blocks_of(step, name, leaves)
+        arrays = layout.read(self._file, start, rank)
+        self._require_label(step)
         return arrays
+
+    def _places(self, step: int, function: str) -> tuple[int, int]:
+        """Returns the usual place of a step's batch for a function, and the one that is far off."""
+        entry, (offset, _) = step % self.depth, self._layouts[function]
+        return entry * self._entry_bytes + offset, (1 + 2 * entry + (function == "evaluate")) * _FAR_BYTES
+
+    def _blocks_of(self, step: int, name: str, leaves: tuple[Leaf, ...]) -> tuple[int, BlockLayout]:
+        usual, far = self._places(step, own_name(name))
+        if name in self._layouts:
+            return usual + _NAME_BYTES.size, self._layouts[name][1]
+        return far + len(name.encode()), self._other_layout(leaves)
+
+    def _require_label(self, step: int) -> None:
+        """As in a seqlock, the label is written first and read last, so it vouches for everything that was read."""
+        if os.pread(self._file, _LABEL.size, step % self.depth * self._entry_bytes) != _LABEL.pack(step, self._cut):
+            raise RuntimeError(f"The batch of step {step} was overwritten, or was cut for another plan.")
 
     def reader(self, rank: int) -> "BatchReader":
         """Returns a reader of one rank's blocks."""
@@ -141,5 +175,7 @@ class BatchReader(NamedTuple):
     ring: BatchRing
     rank: int
 
-    def read(self, step: int, function: str) -> list[np.ndarray]:
-        return self.ring.read(step, function, self.rank)
+    def read(self, step: int, function: str, require: Callable[[str], Bundle]) -> list[np.ndarray]:
+        """Returns the blocks of a step's batch. `require` gets the name of its taker, and gives a bundle with that."""
+        name = self.ring.taker(step, function)
+        return self.ring.read(step, name, require(name).batch_of(name), self.rank)

@@ -23,6 +23,7 @@ import msgspec
 from meshcut.data.cursor import Cursor, Cursors, Reached, find_misread
 from meshcut.job.hashes import (
     IDENTITY,
+    OTHER_LEAVES,
     Chain,
     DataRecord,
     Parts,
@@ -53,6 +54,8 @@ class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the run's caller has given the batch. It then has no hashes, since nobody could make it again."""
     features: tuple[str, ...] | None = None
     """With a loader's first batch of a generation, the features of the processor that its NumPy uses."""
+    functions: int = 0
+    """A hash of the additions that are to take the step's batches, or 0 if the bundle's own functions do."""
 
     @property
     def totals(self) -> Totals:
@@ -167,6 +170,10 @@ def find_disagreement(by_agent: Mapping[str, BatchHashes], name_of: Callable[[st
             sides = ([name_of(agent) for agent in held if held[agent] == side] for side in (everyone[part], value))
             one, other = sorted(map(_list, sides))
             return part[0], f"has other values on {one} than on {other}"
+    machines = {hashes.functions: name_of(agent) for agent, hashes in by_agent.items()}
+    if len(machines) > 1:
+        one, other, *_ = sorted(machines.values())
+        return ("batch", OTHER_LEAVES), f"has other shapes on {one} than on {other}"
     return None
 
 

@@ -28,14 +28,14 @@ class Step(NamedTuple):
 
     arguments: Any
     size_bytes: int = 0
+    function: str = "step"
 
 
 class Call(NamedTuple):
-    """Asks for a call of a function in a program, which the workers load first if they have another."""
+    """Asks for a call of a function on the state."""
 
     arguments: Any
     function: str
-    program: str
 
 
 class Commit(NamedTuple):
@@ -136,7 +136,7 @@ class Caller:
         while self._requests and (error := self._answer_without_order(self._requests[0], standing)) is not None:
             self._requests.popleft()
             actions.append(Reply(None, {}, error))
-        if not self._order and standing.generation and self.wishes.program in ("", standing.program):
+        if not self._order and standing.generation:
             actions += self._begin_order(standing)
         if any(
             self.wishes.heard < (step or 0) <= self.steps_done for step in (standing.awaited_step, standing.kept_step)
@@ -166,10 +166,6 @@ class Caller:
                 return self._commit(standing)
             case Step() if self._is_full:
                 return self._commit(standing) or None
-            case Call(program=program) if program != self.wishes.program:
-                # New workers load the program. Without a commit they would have to repeat the steps, and they can.
-                if not self._uncommitted or self._commit(standing) is not None:
-                    self.wishes = replace(self.wishes, program=program)
         return None
 
     def _commit(self, standing: Standing) -> str | None:
@@ -195,8 +191,9 @@ class Caller:
         assert 0 <= behind <= len(self._uncommitted), "the run stands at a step that the caller cannot go on from"
         request = self._uncommitted[-behind] if behind else self._requests[0] if self._requests else None
         if isinstance(request, Step) and (behind or not self._is_full):
-            self._order = Order(standing.generation, standing.finished + 1, has_arguments=request.arguments is not None)
-        elif isinstance(request, Call) and request.program == self.wishes.program:
+            has_arguments = request.arguments is not None
+            self._order = Order(standing.generation, standing.finished + 1, 0, request.function, has_arguments)
+        elif isinstance(request, Call):
             self._order = Order(standing.generation, standing.finished, self._calls_done + 1, request.function)
         else:
             return []

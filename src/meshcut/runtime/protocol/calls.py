@@ -21,8 +21,6 @@ from meshcut.runtime.protocol.messages import Message
 
 NO_LAST_STEP = 2**62
 """The last step of a run whose caller has not said where it ends."""
-WITH_CALLS = "+calls"
-"""In the id of a program that has a caller's functions, this follows the id of the run's own."""
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
@@ -34,6 +32,7 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     call: int = 0
     """A call's number, which grows for as long as the caller lives, or 0 for a step."""
     function: str = "step"
+    """It may be an addition (backends/additions.py), which the workers then fetch unless they hold it."""
     has_arguments: bool = True
     """If not, the machines' loaders make the step's batch."""
 
@@ -62,8 +61,6 @@ class Attending(Message, frozen=True):
 class Wishes(Message, frozen=True):
     """All that the caller asks of the leader. Each message repeats it."""
 
-    program: str = ""
-    """The id of the program that has the caller's functions, or "" for the run's own."""
     heard: int = 0
     """The caller has the results of the steps up to this one. No later one is committed, or they could be lost."""
     save: int | None = None
@@ -77,7 +74,6 @@ class Standing(Message, frozen=True):
 
     generation: int
     """The generation that is running, or 0."""
-    program: str
     workers: int
     finished: int
     """The last step that every worker has finished, or else the one that the next generation goes on from."""

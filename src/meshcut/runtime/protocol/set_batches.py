@@ -66,7 +66,7 @@ class MachineSets:
         self._error: str | None = None
         self._ungranted: dict[int, tuple[str, BatchHashes]] = {}
         self._offered: dict[int, tuple[str, BatchHashes]] = {}
-        self._is_final = False
+        self._is_final = self._is_compiling = False
 
     @property
     def is_making(self) -> bool:
@@ -114,7 +114,11 @@ class MachineSets:
     def deliver(self, now: float, number: int, hashes: BatchHashes) -> None:
         """Notes that the next batch is in the ring."""
         self._ungranted[number] = self._title(number), hashes
-        self._ready, self.began_at, self._deaths = number, now, 0
+        self._ready, self.began_at, self._deaths, self._is_compiling = number, now, 0, False
+
+    def await_compiler(self, now: float) -> None:
+        """Notes that the loader is not to blame for the time so far. A stop need not wait for the compiler either."""
+        self.began_at, self._is_compiling = now, True
 
     def fail(self, error: str) -> None:
         """Notes that the next batch cannot be made."""
@@ -143,7 +147,8 @@ class MachineSets:
         """Returns its part of a Status."""
         if self.may_offer:
             self._offered = dict(self._ungranted)
-        return SetOffer(self._offered, self.step if self.is_awaited and now - self.began_at >= slow_s else None)
+        is_late = self._is_compiling or now - self.began_at >= slow_s
+        return SetOffer(self._offered, self.step if self.is_awaited and is_late else None)
 
 
 class MeshSets:

@@ -14,17 +14,16 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 
 from meshcut import rpc
 from meshcut.errors import MeshcutError
-from meshcut.runtime.config import Hello, NewProgram, Program
+from meshcut.runtime.config import Hello
 from meshcut.runtime.loader.parcels import Parcels
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.caller import Action, Caller, Reply, Request, SendOrder
 from meshcut.runtime.protocol.calls import Attending, Piece, Standing, Wishes
-from meshcut.runtime.services.caller_links import PIECE_BYTES, send_pieces
+from meshcut.runtime.services.caller_links import send_pieces
 
 Replies = queue.Queue[Reply | BaseException]
 """Where a request is answered. A `concurrent.futures.Future` would not do, since Ctrl-C can leave its lock held."""
@@ -40,12 +39,9 @@ class HashedBatch(NamedTuple):
 class CallerService:
     """Carries out the actions of a `Caller`. Any thread may use the public methods, and read `machine`."""
 
-    def __init__(self, listener: socket.socket, secret: rpc.Secret, program: Program) -> None:
+    def __init__(self, listener: socket.socket, secret: rpc.Secret, parcels: Parcels) -> None:
         self.machine = Caller()
-        self.parcels = Parcels(program.bundle)
-        self._programs: dict[str, bytes] = {}
-        """The one that has been offered last, and the one that is wished for."""
-        self._leaders_program = ""
+        self.parcels = parcels
         self._leader: rpc.Channel | None = None
         self._waiting: deque[Replies] = deque()
         self._failure: BaseException | None = None
@@ -60,11 +56,6 @@ class CallerService:
         """Passes on a request. It is carried out even if nobody waits for the reply."""
         self._loop.call_soon_threadsafe(self._ask, request, replies := Replies())
         return replies
-
-    def offer(self, program: Program) -> None:
-        """Gives the coordinator a program that later calls may name. No call may be under way."""
-        encoded = program.id, msgspec.msgpack.encode(program)
-        self._loop.call_soon_threadsafe(self._offer, encoded, Parcels(program.bundle))
 
     def end(self) -> None:
         """Has the run end with the steps so far."""
@@ -95,24 +86,10 @@ class CallerService:
             self._waiting.append(replies)
             self._perform(self.machine.ask(request))
 
-    def _offer(self, program: tuple[str, bytes], parcels: Parcels) -> None:
-        wished = self.machine.wishes.program
-        self._programs, self.parcels = dict([(wished, self._programs.get(wished, b"")), program]), parcels
-
     def _fail(self, failure: BaseException) -> None:
         self._failure = self._failure or failure
         while self._waiting:
             self._waiting.popleft().put(self._failure)
-
-    def _tell_leader(self, wishes: Wishes) -> None:
-        """Sends the coordinator the wishes, after the program that they name if it lacks that."""
-        if not self._leader:
-            return
-        name = wishes.program
-        data, self._leaders_program = b"" if name == self._leaders_program else self._programs[name], name
-        for start in range(0, len(data), PIECE_BYTES):
-            self._leader.send(NewProgram(name, data[start : start + PIECE_BYTES], start + PIECE_BYTES >= len(data)))
-        self._leader.send(wishes)
 
     async def _serve(self, channel: rpc.Channel) -> None:
         results = bytearray()
@@ -120,8 +97,8 @@ class CallerService:
             async for message in channel:
                 match message:
                     case Hello():
-                        self._leader, self._leaders_program = channel, ""
-                        self._tell_leader(self.machine.wishes)
+                        self._leader = channel
+                        channel.send(self.machine.wishes)
                     case Standing() if channel is self._leader:
                         self._perform(self.machine.hear_leader(message))
                     case Attending():
@@ -141,8 +118,8 @@ class CallerService:
     def _perform(self, actions: Iterable[Action]) -> None:
         for action in () if self._failure else actions:
             match action:
-                case Wishes():
-                    self._tell_leader(action)
+                case Wishes() if self._leader:
+                    self._leader.send(action)
                 case Reply():
                     self._waiting.popleft().put(MeshcutError(action.error) if action.error else action)
                 case SendOrder(channel, ranks, order, arguments):

@@ -6,12 +6,11 @@ import os
 from collections.abc import Iterable
 
 from meshcut import rpc
-from meshcut.runtime.config import AgentSetup, Hello, NewProgram
+from meshcut.runtime.config import AgentSetup, Hello
 from meshcut.runtime.loader.parcels import order_header
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.calls import Attending, Order, OrderArrived, Piece, Standing, Wishes
 from meshcut.runtime.protocol.events import Record
-from meshcut.runtime.services.downloads import Downloads
 from meshcut.runtime.services.event_loop import EventLoop, connections
 from meshcut.system.processes import MemoryFile
 
@@ -106,8 +105,8 @@ class OrderDesk:
 class CallerLine:
     """A coordinator's end. The two are on one machine."""
 
-    def __init__(self, service: EventLoop, caller: rpc.Address, secret: rpc.Secret, downloads: Downloads) -> None:
-        self._service, self._downloads = service, downloads
+    def __init__(self, service: EventLoop, caller: rpc.Address, secret: rpc.Secret) -> None:
+        self._service = service
         self._channel: rpc.Channel | None = None
         self._standing: Standing | None = None
         service.spawn(self._serve(caller, secret))
@@ -119,16 +118,10 @@ class CallerLine:
             self._channel.send(standing)
 
     async def _serve(self, caller: rpc.Address, secret: rpc.Secret) -> None:
-        async for channel in connections(caller, secret, Wishes | NewProgram):
-            self._channel, program = channel, bytearray()
+        async for channel in connections(caller, secret, Wishes):
+            self._channel = channel
             channel.send(Hello())
             if self._standing:
                 channel.send(self._standing)
-            async for message in channel:
-                if isinstance(message, Wishes):
-                    self._service.feed(message)
-                    continue
-                program += message.data
-                if message.is_last:
-                    self._downloads.offer(message.id, bytes(program))
-                    program.clear()
+            async for wishes in channel:
+                self._service.feed(wishes)

@@ -101,22 +101,14 @@ class Downloads:
     def __init__(self, setup: CoordinatorSetup) -> None:
         self._setup = setup
         self._program = setup.program
-        self._offered: tuple[str, bytes] | None = None
         self._packed: tuple[bytes, asyncio.Future[bytes]] | None = None
         """A program, and its compressed form."""
         self._replanned: tuple[bytes, str, asyncio.Future[bytes]] | None = None
         """A program, the name of another plan, and the program with that plan."""
         self._kept: dict[Identity | None, asyncio.Future[list[KeptCommit]]] = {}
 
-    def offer(self, program_id: str, program: bytes) -> None:
-        """Takes a program with a caller's functions, which is shipped from the next generation on."""
-        self._offered = program_id, program
-
     async def follow(self, policy: Policy | None) -> str | None:
         """Makes the program follow the log's policy, of which it holds two choices. Returns its id if that changes."""
-        if self._offered:
-            offered_id, self._program = self._offered
-            return offered_id
         own = self._setup.policy
         if policy is None or (policy.eval_every, policy.step_deadline_s) == (own.eval_every, own.step_deadline_s):
             self._program = self._setup.program

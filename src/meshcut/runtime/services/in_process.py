@@ -17,7 +17,7 @@ from meshcut import rpc
 from meshcut.backends.executable import Bundle
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import ChildSetup, JobSource, Program
-from meshcut.runtime.loader.parcels import ORDER_BYTES, Answer, Parcel, Parcels, order_header
+from meshcut.runtime.loader.parcels import Answer, Parcel, Parcels, order_header
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.alone import FOREVER_S, PROGRAM, LoneMesh
@@ -147,7 +147,7 @@ class InProcessMesh(EventLoop):
             self.feed(s.Tick())
             try:
                 if await self._until(lambda: self._connected == bundle.mesh.size):
-                    self._loaded = bundle, Parcels(bundle, is_stateless=True)
+                    self._loaded = bundle, Parcels(lambda _: bundle, is_stateless=True)
             except MeshcutError:
                 if self._children or not is_server_old:
                     raise
@@ -218,6 +218,6 @@ async def _copying(size_bytes: int, work: Callable[..., T], *arguments: Any) -> 
 def _write_arguments(own_file: int, parcel: Parcel, arrays: Sequence[np.ndarray]) -> None:
     """It has a descriptor of its own, because it may outlast a call that is interrupted."""
     try:
-        parcel.arguments.write_in_order(own_file, ORDER_BYTES, arrays)
+        parcel.arguments.write_in_order(own_file, parcel.arguments_at, arrays)
     finally:
         os.close(own_file)

@@ -16,14 +16,17 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
+from meshcut.backends.additions import Addition
 from meshcut.backends.interface import Device, Waits
 from meshcut.rpc import BlockingChannel, ChannelClosed, frames
 from meshcut.runtime.config import ChildSetup, events_dir_of
 from meshcut.runtime.history.events import append_lines, encode_event
 from meshcut.runtime.history.timeline import Recorder, Traced, TraceSteps
+from meshcut.runtime.loader.additions import read_addition
 from meshcut.runtime.os.disk_watch import DiskTimer, WriterWatchdog
 from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import (
+    AdditionReady,
     Cause,
     Failed,
     Fault,
@@ -33,6 +36,7 @@ from meshcut.runtime.protocol.messages import (
     Load,
     NeedsRestart,
     ToWorker,
+    WantsAddition,
 )
 from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease
 from meshcut.runtime.worker.device import fault_of
@@ -76,6 +80,7 @@ class AgentLink:
         self._setup = setup
         self._changed = threading.Condition()
         self._requests: list[Load | Join] = []
+        self._wanted_serial, self._addition = 0, AdditionReady(0, "")
         self._unsent: deque[memoryview] = deque()
         self._progress_counter = 0
         self._restart_at = math.inf
@@ -106,6 +111,16 @@ class AgentLink:
                 if (result := ready()) is not None:
                     return result
                 self._changed.wait(self._setup.timing.wakeup_s)
+
+    def fetch(self, name: str) -> Addition:
+        """Waits for an addition that the running generation needs."""
+        lease = self.lease.current
+        if lease is None:
+            raise GenerationOver
+        self._wanted_serial += 1
+        self.tell(WantsAddition(lease.generation, self._wanted_serial, name))
+        self.wait(lambda: self._addition.serial == self._wanted_serial or None, lease.generation)
+        return read_addition(self._addition)
 
     @contextlib.contextmanager
     def blocking_io(self) -> Iterator[None]:
@@ -209,6 +224,10 @@ class AgentLink:
         if isinstance(message, TraceSteps):
             if self.recorder:
                 self.recorder.requested = range(message.first, message.last + 1)
+            return
+        if isinstance(message, AdditionReady):
+            self._addition = message
+            self.wake()
             return
         if not isinstance(message, Load):
             self.apply(message)

@@ -11,6 +11,8 @@ import threading
 from collections.abc import Callable
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import backend_for
 from meshcut.errors import MeshcutError
@@ -46,12 +48,26 @@ class MemoryGuard:
         if self._is_watching or not bundle.loaded_process_bytes or _is_a_guess(bundle):
             return
         self._check_idle_memory()
+        growth_bytes = max(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES, self._room_bytes() * 5 // 4)
+        self._set_limits(processes.memory_bytes("VmData") + growth_bytes)
+        self._is_watching = True
+
+    def widen(self, bundle: Bundle) -> None:
+        """Takes the bounds of the bundle with some additions. They never shrink, as the high-water mark does not."""
+        own = self._bundle
+        if bundle.process_bytes > own.process_bytes:
+            self._bundle = replace(
+                own, peak_bytes=max(bundle.peak_bytes, own.peak_bytes), process_bytes=bundle.process_bytes
+            )
+            if self._is_watching:
+                self._set_limits(self._backstop_bytes + (bundle.process_bytes - own.process_bytes) * 5 // 4)
+
+    def _set_limits(self, backstop_bytes: float) -> None:
+        bundle = self._bundle
         if backend_for(bundle.engine, bundle.target).platform.limit_memory(bundle.process_bytes, self._refuse):
             # Without the platform's help XLA would abort at this limit, which nobody could tell from any other crash.
-            growth_bytes = max(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES, self._room_bytes() * 5 // 4)
-            self._backstop_bytes = limit_bytes = processes.memory_bytes("VmData") + growth_bytes
-            processes.limit_data_segment(limit_bytes)
-        self._is_watching = True
+            self._backstop_bytes = backstop_bytes
+            processes.limit_data_segment(int(backstop_bytes))
 
     def overrun(self, held_bytes: int) -> str | None:
         """Returns a message if the most that the worker has held, by the kernel's count, is over the bound."""

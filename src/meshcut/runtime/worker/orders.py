@@ -13,18 +13,25 @@ import numpy as np
 
 from meshcut.backends.interface import Block, Device
 from meshcut.runtime.loader.block_files import read_block
-from meshcut.runtime.loader.parcels import ORDER_BYTES, Parcel, Parcels, read_order
+from meshcut.runtime.loader.parcels import Parcel, Parcels, read_order
 from meshcut.runtime.protocol.calls import Order
 from meshcut.runtime.protocol.messages import Join
 from meshcut.runtime.worker.agent_link import GenerationOver
+from meshcut.runtime.worker.functions import HeldFunctions
 from meshcut.system import processes
 
 
 class WorkerOrders:
     """Reads and answers the orders of one generation, as one rank."""
 
-    def __init__(self, path: str, parcels: Parcels, join: Join, device: Device) -> None:
-        self._path, self._parcels, self._join, self._device = path, parcels, join, device
+    def __init__(self, path: str, functions: HeldFunctions, is_stateless: bool, join: Join, device: Device) -> None:
+        self._path, self._functions, self._join, self._device = path, functions, join, device
+        self._parcels = Parcels(lambda _: functions.bundle, is_stateless)
+
+    def load_step(self) -> bool:
+        """Readies the function that is to take the ordered step's batch, unless the step is on the job's own."""
+        with self._opened() as (_, order, _):
+            return order.has_arguments
 
     def given_batch(self) -> list[Block] | None:
         """Returns this rank's blocks of the ordered step's batch, or None if the step is on the job's own."""
@@ -32,9 +39,9 @@ class WorkerOrders:
             return self._arguments(file, parcel) if order.has_arguments else None
 
     def give_metrics(self, metrics: Sequence[Block]) -> None:
-        """Writes the ordered step's metrics for the caller."""
+        """Writes the ordered step's metrics for the caller, given all its results that follow the state."""
         with self._opened() as (file, _, parcel):
-            parcel.write_results(file, self._join.rank, map(self._device.view, metrics), (0, 0))
+            parcel.write_results(file, self._join.rank, map(self._device.view, metrics[: len(parcel.results)]), (0, 0))
 
     def call(self, state: Sequence[Block]) -> int:
         """Carries out the ordered call, writes its results for the caller, and returns the worker's peak memory."""
@@ -52,12 +59,15 @@ class WorkerOrders:
         try:
             if (order := read_order(file)).generation != self._join.lease.generation:
                 raise GenerationOver
+            self._functions.require(order.function)
             yield file, order, self._parcels.of(order, self._join.machine_ranks)
         finally:
             os.close(file)
 
     def _arguments(self, file: int, parcel: Parcel) -> list[Block]:
         return [
-            self._device.fill(leaf.block_shape, np.dtype(leaf.dtype), partial(read_block, file, ORDER_BYTES + offset))
+            self._device.fill(
+                leaf.block_shape, np.dtype(leaf.dtype), partial(read_block, file, parcel.arguments_at + offset)
+            )
             for leaf, offset in parcel.arguments.of_rank[self._join.rank]
         ]

@@ -6,14 +6,15 @@ import time
 import msgspec
 
 from meshcut import commits
+from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Block, Device
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, BrokenRule
 from meshcut.runtime.config import ChildSetup, Program
-from meshcut.runtime.loader.parcels import Parcels
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.worker.agent_link import AgentLink, GenerationOver
 from meshcut.runtime.worker.device import fault_of
+from meshcut.runtime.worker.functions import HeldFunctions
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.orders import WorkerOrders
 from meshcut.runtime.worker.slots import SlotLost
@@ -33,6 +34,7 @@ class Participant:
         self._orders: WorkerOrders | None = None
         device.load(program.bundle)
         self._memory = MemoryGuard(program.bundle, self._refused_memory)
+        self._functions = HeldFunctions(program.bundle, device, agent_link.fetch, self._make_room)
 
     def serve(self) -> None:
         """Takes part in one generation after another. It returns only if it is told to load another program."""
@@ -55,6 +57,7 @@ class Participant:
                     self._agent_link.wait(lambda: None)  # This never returns.
                 self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
             self._state = []
+            self._functions.reset()
             if not self._device.survives_abort:
                 self._agent_link.tell(m.NeedsRestart())
                 self._agent_link.wait(lambda: None)  # This never returns.
@@ -72,8 +75,9 @@ class Participant:
         """Takes a rank among the generation's workers."""
         self._rank, program, slot = join.rank, self._program, join.machine_ranks.index(join.rank)
         if program.caller_port or program.is_stateless:
-            parcels = Parcels(self._bundle, program.is_stateless)
-            self._orders = WorkerOrders(self._setup.orders_path, parcels, join, self._device)
+            self._orders = WorkerOrders(
+                self._setup.orders_path, self._functions, program.is_stateless, join, self._device
+            )
         with self._agent_link.blocking_io() if self._device.connect_may_block else contextlib.nullcontext():
             self._device.connect(program.id, generation, join.rank, join.start.endpoints, slot)
         self._memory.start()
@@ -82,6 +86,9 @@ class Participant:
         assert self._orders
         self._check_memory(report.generation, self._orders.call(self._state))
         self._agent_link.apply(report)
+
+    def _make_room(self, bundle: Bundle) -> None:
+        self._memory.widen(bundle)
 
     def _check_memory(self, generation: int, held_bytes: int) -> None:
         """Reports an overrun. The worker goes on, so that the steps that have been granted can be committed."""
@@ -106,6 +113,8 @@ class Participant:
             return Fault(Cause.MACHINE, str(error), suspect, awaits_shards=suspect is None)
         if isinstance(error, SlotLost):
             return Fault(Cause.SLOT, f"the slot of step {join.start.step} for worker {rank} {error}")
+        if isinstance(error, BrokenRule):
+            return Fault(Cause.RULE, str(error), rank)
         if isinstance(error, commits.Damaged | BadInput):
             return Fault(Cause.DAMAGE, str(error), rank)
         reason = f"worker {rank}: {type(error).__name__}: {error}"

@@ -5,44 +5,42 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from meshcut.backends.effects import Transcript, count_arrays
-from meshcut.backends.executable import Bundle
+from meshcut.backends.executable import SET_PREFIX
 from meshcut.backends.interface import Block, Device
+from meshcut.job.evaluation import examples_in
 from meshcut.metrics.combining import Totals, unmarked
 from meshcut.runtime.config import Program
-from meshcut.runtime.loader.sets import batch_at
 from meshcut.runtime.protocol.findings import FirstNan
 from meshcut.runtime.protocol.messages import StepMetrics
 from meshcut.runtime.protocol.metrics import Metrics, to_message
+from meshcut.runtime.worker.functions import HeldFunctions
 
 
 class StepReport:
-    """Takes the results of each function that runs in a step. On other ranks than 0 it ignores them."""
+    """Takes the results of each function that runs in a step, before the next runs. Only rank 0 reads them."""
 
-    def __init__(self, bundle: Bundle, device: Device, rank: int) -> None:
-        self._bundle, self._device, self._is_sent = bundle, device, rank == 0
+    def __init__(self, functions: HeldFunctions, device: Device, rank: int) -> None:
+        self._functions, self._device, self._is_sent = functions, device, rank == 0
         self._metrics: Metrics = {}
         self._evaluation: Metrics | None = None
         self._transcript = Transcript()
 
     def add_step(self, results: Sequence[Block]) -> None:
         """Takes the results of the step that follow its state."""
-        self._metrics = to_message(unmarked(self._read("step", results)))
+        self._metrics = to_message(unmarked(self._read(results)))
 
     def add_evaluation(self, results: Sequence[Block]) -> None:
         """Takes the results of the job's `evaluate`."""
-        self._evaluation = to_message(unmarked(self._read("evaluate", results)))
+        self._evaluation = to_message(unmarked(self._read(results)))
 
     def evaluate_sets(self, program: Program, call: Callable[[str], Sequence[Block]]) -> None:
         """Goes through every data set. `call` runs a function on the state and the next batch."""
         lengths = program.set_lengths
         totals = {name: Totals() for name in lengths}
-        for position in range(sum(lengths.values())):
-            batch = batch_at(position, lengths, self._bundle)
-            results = call(batch.function)
-            whole, last = program.set_examples.get(batch.name, (1, 1))
-            examples = last if batch.number == lengths[batch.name] - 1 else whole
-            totals[batch.name].add(self._read(batch.function, results), examples)
-            del results  # The bound does not count them during the next call.
+        for name, length in lengths.items():
+            for number in range(length):
+                examples = examples_in(program.set_examples.get(name, (1,)), number, length)
+                totals[name].add(self._read(call(SET_PREFIX + name)), examples)
         combined = {f"{name}/{key}": each for name, total in totals.items() for key, each in total.result().items()}
         self._evaluation = (self._evaluation or {}) | to_message(combined)
 
@@ -60,11 +58,12 @@ class StepReport:
         )
         return message if self._is_sent else None
 
-    def _read(self, function: str, results: Sequence[Block]) -> dict[str, np.ndarray]:
-        """Notes the effects among a function's last results, and returns the others by name."""
+    def _read(self, results: Sequence[Block]) -> dict[str, np.ndarray]:
+        """Notes the effects among the latest function's last results, and returns the others by name."""
         if not self._is_sent:
             return {}
-        effects, outputs = self._bundle.effects.get(function, ()), self._bundle.functions[function].outputs
+        bundle, function = self._functions.bundle, self._functions.latest
+        effects, outputs = bundle.effects.get(function, ()), bundle.functions[function].outputs
         arrays, count = list(map(self._device.view, results)), len(results) - count_arrays(effects)
         self._transcript.add(effects, arrays[count:])
         names = [leaf.name or "value" for leaf in outputs[len(outputs) - len(results) :]]

@@ -1,9 +1,11 @@
 """A worker's end of the supply of the batches that it evaluates on (see protocol/set_batches.py)."""
 
 import time
+from collections.abc import Callable
 
 import numpy as np
 
+from meshcut.backends.executable import Bundle
 from meshcut.runtime.loader.ring import BatchReader
 from meshcut.runtime.protocol.messages import WantsSetBatches
 from meshcut.runtime.worker.agent_link import AgentLink
@@ -21,7 +23,7 @@ class SetBatches:
         self._lengths = lengths
         self._used = self._last = 0
 
-    def next_batch(self, function: str, step: int) -> list[np.ndarray]:
+    def next_batch(self, function: str, step: int, require: Callable[[str], Bundle]) -> list[np.ndarray]:
         """Returns the blocks of the next batch for a step's evaluation, or raises EvaluationGivenUp."""
         if self._used == self._last:
             self._last += sum(self._lengths.values())
@@ -29,7 +31,7 @@ class SetBatches:
         if not self._agent_link.wait(self._may_read, self._generation):
             raise EvaluationGivenUp
         self._used += 1
-        blocks = self._reader.read(self._used, function)
+        blocks = self._reader.read(self._used, function, require)
         self._report({}, step)
         return blocks
 

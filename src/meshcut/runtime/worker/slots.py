@@ -60,9 +60,17 @@ class SlotWriter:
         *self._offsets, self._slot_bytes = offsets_of(block.nbytes for block in blocks)
         self._file: _slots.SlotFile | None = None
         self._allocated: set[int] = set()
+        self._is_given_up = False
+
+    def give_up(self) -> None:
+        """Frees the slots, and takes no more steps."""
+        self._is_given_up = True
+        os.ftruncate(self._descriptor, 0)
 
     def allocate(self, index: int) -> None:
         """Gives a slot its memory unless it has that, or raises OSError if the machine is short of any."""
+        if self._is_given_up:
+            raise OSError("the cap has no room for slots")
         if self._file is None:
             os.ftruncate(self._descriptor, _file_bytes(self._slot_bytes))
             self._file = _slots.SlotFile(self._descriptor, _file_bytes(self._slot_bytes), True)

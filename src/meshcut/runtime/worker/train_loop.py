@@ -17,6 +17,7 @@ from functools import partial
 from typing import Literal
 
 from meshcut import commits
+from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import Block, Device
 from meshcut.commits.shards.confirmation import Confirmation
 from meshcut.commits.shards.reuse import ShardWriter
@@ -135,6 +136,8 @@ class Worker(Participant):
         """Runs a step with all that belongs to it, and reports it."""
         if self._program.set_lengths and (self._program.evaluates_after(step) or step == self._program.last_step):
             self._keep_state(generation, join, step - 1)
+        if not (self._program.only_evaluates or (self._orders and self._orders.load_step())):
+            self._functions.require(batches.ring.taker(step, "step"))  # Loading it is no part of the step's time.
         own_began_s, network_began_s = self._clocks()
         self._first_nans = ()
         if self._program.inspection and step == self._program.last_step:
@@ -163,6 +166,12 @@ class Worker(Participant):
             added_s = stopwatch.added_s(nans.cpu_s if filled.without_nans else 0.0)
             self._agent_link.tell(m.SlotFilled(generation, step, index, filled.hash, added_s))
         return changes
+
+    def _make_room(self, bundle: Bundle) -> None:
+        """Gives up the slots for good if the cap has no room for them beside an addition."""
+        super()._make_room(bundle)
+        if self._slots and not bundle.slot_bytes:
+            self._slots.give_up()
 
     def _keep_state(self, generation: int, join: m.Join, step: int) -> None:
         """Has the snapshot hold the state, which is that of this step."""
@@ -243,7 +252,7 @@ class Worker(Participant):
 
     def _step(self, rank: int, step: int, batches: BatchReader) -> m.StepMetrics | None:
         """Runs one step, and the evaluation if one is due. Rank 0 returns the metrics."""
-        report = StepReport(self._bundle, self._device, rank)
+        report = StepReport(self._functions, self._device, rank)
         report.add_step(self._repeater.step(step, self._agent_link.lease.repeats))
         if self._program.evaluates_after(step):
             self._evaluate(step, batches, report)
@@ -256,7 +265,7 @@ class Worker(Participant):
         results = self._call("step", step, batches)
         self._state = results[:count]
         if self._orders:
-            self._orders.give_metrics(results[count:][: len(self._bundle.metrics)])
+            self._orders.give_metrics(results[count:])
         self._sent_bytes = max(self._sent_bytes, device.sent_bytes() - sent_before)
         busy_s = time.monotonic() - began_at - (device.stalled_s() - stalled_before_s)
         self._busy_s = 0.8 * self._busy_s + 0.2 * busy_s if self._busy_s else busy_s
@@ -266,15 +275,17 @@ class Worker(Participant):
         self, generation: int, step: int, batches: BatchReader, inspection: Inspection
     ) -> tuple[FirstNan, ...]:
         """Evaluates the state, or searches the next step for a NaN. It returns only if that step is to be taken."""
-        device, report = self._device, StepReport(self._bundle, self._device, batches.rank)
+        device, report = self._device, StepReport(self._functions, self._device, batches.rank)
         found: tuple[FirstNan, ...] = ()
 
         def arguments() -> list[Block]:
             self._agent_link.wait(lambda: True, generation)
-            return list(map(device.put, (*self._snapshot.blocks, *batches.read(step, "step"))))
+            return list(map(device.put, (*self._snapshot.blocks, *batches.read(step, "step", self._functions.require))))
 
         if inspection.gate_times is None:
             self._evaluate(step, batches, report)
+        elif self._functions.latest != "step":
+            return found  # The search is compiled for the first shapes alone.
         else:
             self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
             self._snapshot.keep(map(device.view, self._state))
@@ -291,9 +302,9 @@ class Worker(Participant):
         """Runs the job's `evaluate` on this step's batch for it, and then goes through the data sets."""
 
         def call(function: str) -> list[Block]:
-            arrays = self._sets.next_batch(function, step)
+            arrays = self._sets.next_batch(function, step, self._functions.require)
             blocks = [self._device.put(arrays.pop(0)) for _ in range(len(arrays))]
-            return self._device.call(function, [*self._state, *blocks])
+            return self._device.call(self._functions.latest, [*self._state, *blocks])
 
         if "evaluate" in self._bundle.functions:
             report.add_evaluation(self._call("evaluate", step, batches))
@@ -303,7 +314,9 @@ class Worker(Participant):
         """Calls a compiled function on the state and its batch, and records a timeline if the step is traced."""
         device = self._device
         given = self._orders.given_batch() if self._orders else None
-        inputs = [*self._state, *(map(device.put, batches.read(step, function)) if given is None else given)]
+        if given is None:
+            given = list(map(device.put, batches.read(step, function, self._functions.require)))
+        function, inputs = self._functions.latest, [*self._state, *given]
         if not self._recorder.wants(step):
             return device.call(function, inputs)
         device.record_collectives(MAX_COLLECTIVES_A_CALL)

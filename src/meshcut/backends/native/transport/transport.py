@@ -184,9 +184,32 @@ class Transport:
         plan = self._loaded()
         self._disconnect()
         identity = Identity(_hash(run), _hash(plan.hash), generation)
-        dialer = Dialer(self._listener, self._secret, identity, plan.rank, plan.budget_bytes, peers)
+        self._join(identity, peers, plan.budget_bytes, timeout_s, silence_s)
+
+    def widen(self, bundle: Bundle, name: str, silence_s: float) -> None:
+        """Goes on in the same generation with a bundle that has gained a function. All ranks must call this together.
+
+        The old channels are closed only once all of their peers have called again, and so have finished with them.
+        """
+        before, (identity, peers) = self._loaded(), self._joined
+        self.load(bundle, before.rank)
+        self._stop_watching()
+        identity = identity._replace(plan=_hash(f"{identity.plan} {name}"))
+        self._join(identity, peers, before.budget_bytes | self._loaded().budget_bytes, math.inf, silence_s)
+
+    def _join(
+        self,
+        identity: Identity,
+        peers: Sequence[WorkerAddress],
+        budget_bytes: dict[ChannelId, int],
+        timeout_s: float,
+        silence_s: float,
+    ) -> None:
+        plan, generation, self._joined = self._loaded(), identity.generation, (identity, peers)
+        dialer = Dialer(self._listener, self._secret, identity, plan.rank, budget_bytes, peers)
         try:
-            connections = asyncio.run(self._dial(dialer, generation, timeout_s, silence_s))
+            dialed = asyncio.run(self._dial(dialer, generation, timeout_s, silence_s))
+            connections = [each for each in dialed if ChannelId(each.peer, each.background) in plan.budget_bytes]
             with self._lock:
                 if generation > self._aborted_through:
                     self._generation = self._start_generation(plan, identity, connections)
@@ -314,14 +337,17 @@ class Transport:
 
     def _disconnect(self) -> None:
         self.abort("the transport was disconnected")
+        self._stop_watching()
+        with self._lock:
+            self._generation = None
+            _transport.unbind(int(self.token[0]))
+
+    def _stop_watching(self) -> None:
         if monitor := self._monitor:
             self._monitor = None
             monitor.stop()
         while self._links:
             self._links.pop().close()
-        with self._lock:
-            self._generation = None
-            _transport.unbind(int(self.token[0]))
 
     async def _dial(self, dialer: Dialer, generation: int, timeout_s: float, silence_s: float) -> list[Connection]:
         """Runs the dialer until it is done, `abort` cancels it, or a cut or the timeout ends the generation."""

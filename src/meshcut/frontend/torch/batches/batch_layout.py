@@ -59,7 +59,8 @@ class BatchLayout:
 def _batch_or_none(batches: Batches, step: int) -> dict[str, Any] | None:
     try:
         with private.without_modes(), private.without_function_modes():
-            return batches(step)
+            arrays = batches(step)
+        return None if batches.other_shapes(arrays) else arrays
     except Exception:  # The data may be short. A run that gets to this batch will report it.
         if step:
             return None

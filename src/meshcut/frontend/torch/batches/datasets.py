@@ -28,7 +28,7 @@ from meshcut.frontend.torch.batches.delivery import ARRAYS, WideRows, leaves_of,
 from meshcut.frontend.torch.symbolic import wide
 from meshcut.frontend.torch.symbolic.dtypes import array_of
 from meshcut.frontend.torch.symbolic.unsent import Unsent, hidden
-from meshcut.job.evaluation import SAME_SHAPES, Evaluation, Pass
+from meshcut.job.evaluation import Evaluation, Pass
 from meshcut.job.user_code import user_code
 
 _HASHED_EXAMPLES = 64
@@ -97,11 +97,9 @@ def _batch_of_columns(columns: Any, size: int, number: int) -> Any:
 
 def _pass_of_loader(loader: Any, name: str) -> Pass:
     batches = Sampling(loader).batches_of_a_pass()
-    if len(sizes := {len(indices) for indices in batches[:-1]}) > 1:
-        raise DataFault(f'The evaluation "{name}" has batches of {min(sizes)} and {max(sizes)} examples. {SAME_SHAPES}')
     if not batches:
         raise DataFault(f'The evaluation "{name}" has no examples. Check where it reads them from.')
-    examples = None if loader.batch_sampler is None else (len(batches[0]), len(batches[-1]))
+    examples = None if loader.batch_sampler is None else tuple(map(len, batches))
     return Pass(partial(_batch_of_loader, loader, batches), len(batches), examples)
 
 

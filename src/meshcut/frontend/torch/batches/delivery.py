@@ -18,6 +18,7 @@ import torch
 
 from meshcut.data import Rows
 from meshcut.errors import BadInput, BrokenRule
+from meshcut.frontend.torch.private import without_function_modes, without_modes
 from meshcut.frontend.torch.state.changes import definition_of
 from meshcut.frontend.torch.state.settings import keeping_settings
 from meshcut.frontend.torch.symbolic import wide
@@ -29,6 +30,8 @@ from meshcut.support.objects import slots_of
 ARRAYS = (np.ndarray, np.generic, torch.Tensor, jax.Array, Rows, bool, int, float)
 _NUMBERS = (bool, int, float)
 
+Shapes = tuple[tuple[int, ...], ...]
+"""Those of a batch's arrays, in the order of the first batch's."""
 Private = Callable[[str, Any], Any]
 """Takes the name and the value of a container's private attribute. Returns what the container's copy gets."""
 
@@ -232,16 +235,9 @@ def _as_slice(numbers: range) -> slice:
 class Batches:
     """One of a job's batch functions, as one that returns a flat dict of arrays."""
 
-    def __init__(
-        self, function: Callable[[int], Any], name: str, number: int | Callable[[], int] = 0, is_numbered: bool = False
-    ) -> None:
-        """A function gives the `number` if that takes reading. If it `is_numbered`, a batch has its own as a leaf."""
-        self.function, self.name, self._number, self.is_numbered = function, name, number, is_numbered
-
-    @property
-    def number(self) -> int:
-        """That of the batch which the step is recorded for."""
-        return self._number() if callable(self._number) else self._number
+    def __init__(self, function: Callable[[int], Any], name: str, number: int = 0, is_numbered: bool = False) -> None:
+        """The step is recorded for the batch of this `number`. If it `is_numbered`, a batch has its own as a leaf."""
+        self.function, self.name, self.number, self.is_numbered = function, name, number, is_numbered
 
     def raw(self, number: int) -> Any:
         """Returns a batch as the user's function does."""
@@ -263,10 +259,21 @@ class Batches:
     def _form(self) -> dict[str, Any]:
         return _form_of(leaves_of(self.first))
 
-    @cached_property
-    def shapes(self) -> dict[str, tuple[int, ...]]:
-        """Those of the arrays that the step is recorded for."""
-        return shapes_of(self.flatten(self.first, self.name))
+    def other_shapes(self, leaves: Mapping[str, Any]) -> Shapes | None:
+        """Returns the shapes of a batch's arrays, given its leaves by name, if they are not those of the first."""
+        own, given = ([getattr(each.get(name), "shape", ()) for name in self.arrays] for each in (self.arrays, leaves))
+        if own == given or list(map(len, own)) != list(map(len, given)):
+            return None
+        return tuple(tuple(map(int, shape)) for shape in given)
+
+    def reshaped(self, shapes: Shapes) -> "Batches":
+        """Returns batches that are all the first one, with each array cut or filled up with zeros to another shape."""
+        by_name = dict(zip(self.arrays, shapes, strict=True))
+        with without_modes(), without_function_modes():
+            batch = assemble(self.first, lambda name, leaf: _resized(leaf, by_name[name]))
+        other = Batches(lambda _: batch, self.name, self.number, self.is_numbered)
+        other.first = batch
+        return other
 
     def prepare(self) -> None:
         """Makes batch 0 now, since its tensors must be real ones."""
@@ -289,7 +296,7 @@ class Batches:
             name = next(name for name in form | found if form.get(name) != found.get(name))
             new, old = (each.get(name, "no array") for each in (found, form))
             reason = f'{label} has {new} at "{name}", and {self.name}({self.number}) has {old}.'
-            remedy = "The step is compiled once, so every batch needs the same arrays and numbers, with the same types."
+            remedy = "Batches may differ in their sizes, but need the same arrays and numbers, with the same types."
             raise BrokenRule("\n".join([reason, *definition_of(self.function), remedy]))
         arrays = {name: _carried(name, leaves[name], label) for name in self.arrays}
         for name in self.arrays:
@@ -300,6 +307,17 @@ class Batches:
                         leaf.bits if isinstance(leaf, WideRows) else wide.bits_of(array_of(leaf))
                     )
         return arrays
+
+
+def _resized(leaf: Any, shape: tuple[int, ...]) -> Any:
+    if tuple(getattr(leaf, "shape", ())) == shape:
+        return leaf
+    tensor = torch.zeros(shape, dtype=dtype_in_step(leaf))
+    if not isinstance(leaf, Rows):
+        common = tuple(slice(min(sizes)) for sizes in zip(shape, leaf.shape, strict=True))
+        tensor[common] = (leaf.detach() if isinstance(leaf, torch.Tensor) else tensor_of(np.asarray(leaf)))[common]
+    with torch.enable_grad():
+        return with_gradient_of(leaf, tensor)
 
 
 def _carried(name: str, leaf: Any, label: str) -> Any:
@@ -324,11 +342,6 @@ def _carried(name: str, leaf: Any, label: str) -> Any:
 
 Evaluations = Mapping[str, tuple[Callable[[Any, Any], Any], Batches]]
 """The user's function and the batches of each evaluation, by the name under which it is compiled."""
-
-
-def shapes_of(arrays: Mapping[str, Any]) -> dict[str, tuple[int, ...]]:
-    """Returns the shapes of the user's arrays in a flat batch."""
-    return {name: tuple(getattr(array, "shape", ())) for name, array in arrays.items() if name != NUMBER}
 
 
 def _form_of(leaves: Mapping[str, Any]) -> dict[str, Any]:

@@ -5,6 +5,7 @@ random draws come from, and a leaf under `checks/` for each error that eager PyT
 """
 
 import copy
+import re
 from collections.abc import Callable, Collection, Mapping
 from functools import cache, partial, reduce
 from typing import Any
@@ -12,8 +13,10 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 import numpy as np
+from jax.experimental import checkify
 from jax.extend import source_info_util
 
+from meshcut.errors import BadInput
 from meshcut.frontend.sources import model_frames
 from meshcut.frontend.torch.recording.first_step import Merge
 from meshcut.frontend.torch.recording.recorded import Recorded
@@ -23,7 +26,7 @@ from meshcut.frontend.torch.recording.shared_counters import shared_leaves
 from meshcut.frontend.torch.recording.skipped_steps import STATE_OF_PYTHON
 from meshcut.frontend.torch.symbolic import wide
 from meshcut.frontend.torch.symbolic.dtypes import is_inexact
-from meshcut.frontend.torch.symbolic.recordings import calls_behind, emit
+from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind, emit
 from meshcut.frontend.torch.symbolic.values import Call, Value
 from meshcut.frontend.torch.tracing.loading import beyond_32_bits, stored_behind
 from meshcut.frontend.torch.tracing.prints import PRINTED, emit_prints
@@ -35,11 +38,16 @@ Read = Callable[[str, str, jax.ShapeDtypeStruct], Any]
 
 _METRIC, _FIRST_ONLY = "metrics/", "first/"
 _ALWAYS_KEPT = ("params/", "buffers/", "optimizer/", MADE)
+_SAME_STATE = "The state must not depend on the shapes, so pad all batches alike."
 _TOO_LARGE = "checks/an integer metric needs more than 32 bits, so report it as a float"
 
 
 class Program:
     """A PyTorch job's functions, as pure functions of JAX arrays."""
+
+    _is_only_later = False
+    _checked_by: Mapping[str, str] = {}
+    """The leaf for each check whose message has other sizes in it than with the first shapes."""
 
     def __init__(self, recorded_run: RecordedRun, number: int, evaluated: Mapping[str, Recorded] = {}) -> None:
         """It is for the shapes of the batch of this `number`. The programs of all shapes have the same state."""
@@ -58,7 +66,8 @@ class Program:
         self._initial = {call: recorder.made.state[name] for call, name in made.items()}
         self._leaves = {call: _FIRST_ONLY + name for call, name in made.items()} | carried
         """The name of the leaf behind each of the state's placeholders."""
-        self._merged = Merge(*steps, carried.keys() - made.keys(), recorder.is_first)
+        self._lazy = carried.keys() - made.keys()
+        self._merged = Merge(*steps, self._lazy, recorder.is_first)
         self._initial |= self._merged.initial
         lines = {text: [each.call.origin.traceback for each in values] for text, values in later.checks.items()}
         self._check_lines = {
@@ -79,12 +88,48 @@ class Program:
             reached.update(calls)
             kept |= (new := {self._leaves[call] for call in calls if call in self._leaves})
             waiting = [each[name] for each in self._of_all_shapes for name in sorted(new) if name in each]
-        dropped = set(self._leaves.values()) - kept
+        self._dropped = dropped = set(self._leaves.values()) - kept
         self._leaves = {call: name for call, name in self._leaves.items() if name in kept}
         self._results = {name: value for name, value in results.items() if name not in dropped}
         metrics = [x for name, x in results.items() if name.startswith(_METRIC) and PRINTED not in name]
         self._checks = [name for name in results if name.startswith("checks/")]
         self._checks += [_TOO_LARGE] * any(_is_narrowed_integer(each.dtype) for each in metrics)
+
+    def reshaped(self, run: RecordedRun, number: int, function: str, saved: Collection[str]) -> "Program":
+        """Returns what `sharing_counters` does, with one function from recordings for other shapes of its batch."""
+        phase, other = run.phase_of(number), copy.copy(self)
+        other._sources = {value.call: key[:2] for key, value in run.recorder.inputs.items()}
+        if function == "step":
+            other._is_only_later = run.lacks_first_step or phase is not run.phases[0]
+            results = phase.results if other._is_only_later else self._with_first_step(run)
+            other._results = {name: value for name, value in results.items() if name not in self._dropped}
+            other._of_all_shapes, other._prints = [*self._of_all_shapes, results], phase.step.prints
+            needed = list(other._results.values())
+        else:
+            other._evaluated = {function: phase.evaluated[function]}
+            needed = phase.evaluated[function].values
+        read = (other._sources.get(call, ("", "")) for call in calls_behind(needed) if call not in self._leaves)
+        unknown = [name for source, name in read if source == "state"]
+        new = [name for name in other._results if name not in self._results and not name.startswith(_METRIC)]
+        by_wording = {_without_sizes(name): name for name in self._checks}
+        other._checked_by = {
+            name: by_wording[_without_sizes(name)] for name in new if _without_sizes(name) in by_wording
+        }
+        unknown += [name for name in new if name not in other._checked_by]
+        if unknown:
+            raise BadInput(f"It needs the leaf {min(unknown)}, which the state lacks. {_SAME_STATE}")
+        other = other.sharing_counters(saved)
+        if other._leaves != self.sharing_counters(saved)._leaves:
+            raise BadInput(f"The step counts the updates of some parameters otherwise. {_SAME_STATE}")
+        return other
+
+    def _with_first_step(self, run: RecordedRun) -> dict[str, Value]:
+        """Merges the first step of other shapes into a later one. It must need the values that `init` gives."""
+        merged, number = Merge(run.first_results, run.phases[0].results, self._lazy, run.recorder.is_first), Numbering()
+        for call, value in merged.initial.items():
+            if call in self._leaves and not (call in self._initial and number(self._initial[call]) == number(value)):
+                raise BadInput(f"The first step would begin {self._leaves[call]} otherwise. {_SAME_STATE}")
+        return merged.results
 
     def sharing_counters(self, saved: Collection[str]) -> "Program":
         """Returns the program with one leaf for the optimizer's equal scalars, as far as the `saved` leaves allow."""
@@ -158,14 +203,18 @@ class Program:
 
     def step(self, state: dict[str, Any], batch: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
         """Takes one step, whether or not it is the first."""
+        if self._is_only_later and self._merged.selects:
+            checkify.check(state["steps"] > 0, "a state that has had no step needs a batch of the first shapes")
         results = self._emit(self._results, state, batch, step_key(state))
         metrics = {name.removeprefix(_METRIC): results.pop(name) for name in list(results) if name.startswith(_METRIC)}
         emit_prints(self._prints, metrics)
         narrow = _narrowed(metrics)
         if _TOO_LARGE in self._checks:
             results[_TOO_LARGE] = reduce(jnp.logical_and, _integers_fit(metrics, narrow))
+        for name, leaf in self._checked_by.items():
+            results[leaf] = results.pop(name) & results.get(leaf, True)
         checks = {}
-        for name in self._checks:
+        for name in filter(results.__contains__, self._checks):
             with source_info_util.user_context(self._check_lines.get(name)):  # `meshcut replay` then names that line.
                 checks[name] = jax.lax.select(results.pop(name), state[name], np.float32("nan"))
         return state | checks | _as_leaves(results) | {"steps": state["steps"] + 1}, narrow
@@ -220,6 +269,10 @@ def evaluation_key(state: Mapping[str, Any], number: Any = None) -> Any:
     """Returns the key that an evaluation of this state draws from. A set's batches each have their `number`."""
     key = jax.random.fold_in(state["key"], ~state["steps"])
     return key if number is None else jax.random.fold_in(key, number)
+
+
+def _without_sizes(message: str) -> str:
+    return re.sub(r"\d+", "", message)
 
 
 def _spoilt(dtype: Any) -> Any:

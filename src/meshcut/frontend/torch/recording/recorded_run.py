@@ -15,13 +15,14 @@ import numpy as np
 import torch
 from torch.utils.hooks import RemovableHandle
 
-from meshcut.backends.executable import LAST_BATCH
 from meshcut.data.sources import unrecorded
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.torch.batches.delivery import Batches, Evaluations, leaves_of
 from meshcut.frontend.torch.recording.branches import GUARD
+from meshcut.frontend.torch.recording.changing import Changing
+from meshcut.frontend.torch.recording.joining import results, selected
 from meshcut.frontend.torch.recording.recorded import Phase, Recorded
-from meshcut.frontend.torch.recording.recorder import Changing, Recorder
+from meshcut.frontend.torch.recording.recorder import Recorder
 from meshcut.frontend.torch.recording.rewinding import Rewinding
 from meshcut.frontend.torch.recording.skipped_steps import MoreState, SkippedSteps
 from meshcut.frontend.torch.recording.unmade import FirstChanges, unmade_by
@@ -45,11 +46,14 @@ class RecordedRun:
     recorder: Recorder
     seeds: Seeds
     """Those that the job has set by the end of `make`."""
+    lacks_first_step = False
+    """Whether a later step stands in for the first, since these recordings are for shapes that come only later."""
     _replay: Replay
+    _flags: Sequence[str] = ()
 
     def __init__(self, code: Code, shapes: Sequence[Batches], evaluations: Evaluations, seeds: Seeds = ()) -> None:
         """The `seeds` were set before `make`."""
-        self._evaluations, self._changing, is_done = dict(evaluations), Changing(), False
+        self.evaluations, self._changing, is_done = dict(evaluations), Changing(), False
         key, first_hook, made = jax.eval_shape(jax.random.key, 0), RemovableHandle.next_id, None
         namespaces = [x for x in loaded_namespaces().values() if is_users_file(x.get("__file__"))] + code.namespaces
         while not is_done:
@@ -92,8 +96,8 @@ class RecordedRun:
                 raise
 
     def _prepare_batches(self, shapes: Sequence[Batches]) -> None:
-        """Makes the batches whose shapes are recorded. A set's last one is left out if it is like the first."""
-        session, others = self.recorder.session, [*shapes[1:], *(each for _, each in self._evaluations.values())]
+        """Makes the batches whose shapes are recorded."""
+        session, others = self.recorder.session, [*shapes[1:], *(each for _, each in self.evaluations.values())]
         snapshots = [session.code.snapshot(), session.snapshot()] if others else []
         for batches in others:
             with unrecorded() if batches.is_numbered else contextlib.nullcontext():
@@ -101,15 +105,11 @@ class RecordedRun:
         for snapshot in snapshots:
             snapshot.restore()  # The first step must not see what a later batch has set.
         shapes[0].prepare()
-        for name in [name for name in self._evaluations if name + LAST_BATCH in self._evaluations]:
-            first, last = (self._evaluations[name + end][1] for end in ("", LAST_BATCH))
-            if first.shapes == last.shapes:
-                del self._evaluations[name + LAST_BATCH]
 
     def _record(self, shapes: Sequence[Batches]) -> bool:
         """Returns False if it has found that more has to be in the state."""
         recorder, self.phases = self.recorder, list[Phase]()
-        for batches in (*shapes, *(each for _, each in self._evaluations.values())):
+        for batches in (*shapes, *(each for _, each in self.evaluations.values())):
             recorder.session.passed += [x for name, x in leaves_of(batches.first).items() if name not in batches.arrays]
         snapshots = [Snapshot(self.roots())]
         self.start = Phase(shapes[0], recorder.made, recorder.moment(), {})
@@ -120,7 +120,7 @@ class RecordedRun:
                 if not (step := self._with_new_shapes(batches) if batches.number else self._after_first(batches)):
                     return False
                 moment = recorder.moment()
-                evaluated = {name: recorder.evaluate(*each, moment) for name, each in self._evaluations.items()}
+                evaluated = {name: recorder.evaluate(*each, moment) for name, each in self.evaluations.items()}
             except MeshcutError as error:
                 error.args = (f"With the shapes of batch({batches.number}): {error}",) if batches.number else error.args
                 raise
@@ -148,7 +148,7 @@ class RecordedRun:
                     entries = {flag: self._before_making(leaves, steady) for flag, leaves in unmade_by(flags)}
                     phase.step = skipped.later_step(steady, entries)
                     phase.step.state.update(made)
-                    phase.evaluated = dict(skipped.evaluations(steady, entries, self._evaluations))
+                    phase.evaluated = phase.evaluated | dict(skipped.evaluations(steady, entries, self.evaluations))
         except MoreState:
             return False
         return True
@@ -156,13 +156,32 @@ class RecordedRun:
     def with_flags(self, flags: Sequence[str]) -> "RecordedRun":
         """Returns the recordings for a run that has had to make some leaves after its first step (unmade.py)."""
         other = copy.copy(self)
-        other.phases = [replace(phase) for phase in self.steady]
-        if not other._follow_skipped_steps(flags):
+        other._flags, other.phases = flags, [replace(phase, evaluated=dict(phase.evaluated)) for phase in self.steady]
+        if not other._complete():
             raise _refusal_of_unmade(next(unmade_by(flags)).leaves)
-        with self.variables.shown():
-            other._name_results()
-            other._evaluate_at_start()
         return other
+
+    def with_phase(self, changed: Phase, first: Recorded | None, evaluations: Evaluations) -> "RecordedRun":
+        """Returns the recordings with a steady phase whose step, or whose `evaluations`, are for other shapes."""
+        other, place = copy.copy(self), self.phases.index(self.phase_of(changed.batches.number))
+        other.steady = [changed if at == place else each for at, each in enumerate(self.steady)]
+        other.phases = [replace(each, evaluated=dict(each.evaluated)) for each in other.steady]
+        other.evaluations = dict(evaluations)
+        if changed.batches is not self.steady[place].batches and not place:
+            other._first_unskipped, other.lacks_first_step = first or changed.step, not first
+            other.start = self.start if first else changed
+        if not other._complete():
+            raise BadInput("A skipped step changes other variables than it does with the first shapes. Pad all alike.")
+        return other
+
+    def _complete(self) -> bool:
+        """Merges into the phases what they need for other moments than their own, unless the state lacks something."""
+        if not self._follow_skipped_steps(self._flags):
+            return False
+        with self.variables.shown():
+            self._name_results()
+            self._evaluate_at_start()
+        return True
 
     @contextlib.contextmanager
     def first_changes(self, phase: Phase) -> Iterator[FirstChanges]:
@@ -210,9 +229,9 @@ class RecordedRun:
         steps = [self._first, *(phase.step for phase in self.phases)]
         checks = [*dict.fromkeys(text for each in steps for text in each.checks)]
         with self.resumed(self.phases[-1]):
-            self.first_results, self.phases[0].results = self.recorder.results(steps[0], steps[1], checks)
+            self.first_results, self.phases[0].results = results(self._replay, steps[0], steps[1], checks)
             for phase in self.phases[1:]:
-                phase.results = self.recorder.results(phase.step, phase.step, checks)[1]
+                phase.results = results(self._replay, phase.step, phase.step, checks)[1]
 
     def _require_deaf_to_evaluations(self) -> None:
         """Refuses a step that reads a variable in which an evaluation leaves a result, since that is discarded."""
@@ -229,12 +248,12 @@ class RecordedRun:
     def _evaluate_at_start(self) -> None:
         """Records the evaluations as they would go before the first step, which may create what they use."""
         noted = self.recorder.noted.copy()
-        for name, each in self._evaluations.items():
+        for name, each in self.evaluations.items():
             later = self.phases[0].evaluated[name]
             try:
                 with self.resumed(self.start):
                     first = self.recorder.evaluate(*each, self.start.moment)
-                    self.phases[0].evaluated[name] = self.recorder.selected(self.recorder.is_first, first, later)
+                    self.phases[0].evaluated[name] = selected(self._replay, self.recorder.is_first, first, later)
             except BadInput:
                 with self.resumed(self.start):
                     checks = later.checks | {"it cannot be made before the first step": [self.recorder.is_later()]}
@@ -277,7 +296,7 @@ class RecordedRun:
 
     def roots(self) -> dict[str, Any]:
         """Returns all that the step and the evaluations start from."""
-        functions = {name: function for name, (function, _) in self._evaluations.items()}
+        functions = {name: function for name, (function, _) in self.evaluations.items()}
         return self.recorder.session.roots() | functions
 
     def phase_of(self, number: int) -> Phase:

@@ -8,15 +8,14 @@ constants change shows only in the second step, and the recording then starts ag
 import contextlib
 import logging
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field, replace
-from functools import cache, partial, reduce
-from numbers import Integral, Real
+from collections.abc import Callable, Collection, Iterator, Mapping
+from dataclasses import replace
+from functools import partial
+from numbers import Real
 from types import FunctionType
 from typing import Any
 from unittest import mock
 
-import jax
 import numpy as np
 import torch
 
@@ -25,22 +24,22 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.batches.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches.delivery import Batches, assemble, dtype_in_step, leaves_of, with_gradient_of
 from meshcut.frontend.torch.recording.branches import GUARD, Counters, Guard
-from meshcut.frontend.torch.recording.first_step import Merge
+from meshcut.frontend.torch.recording.changing import Changing, is_numeric, kind_of, notes_a_result
 from meshcut.frontend.torch.recording.recorded import Footprint, Inputs, Moment, Recorded
 from meshcut.frontend.torch.recording.schedule import Schedule, apply_settings, settings_of
 from meshcut.frontend.torch.state import changes
 from meshcut.frontend.torch.state.callbacks import noticing_callbacks
-from meshcut.frontend.torch.state.heap import Change, Place, Snapshot
+from meshcut.frontend.torch.state.heap import Place, Snapshot
 from meshcut.frontend.torch.state.overlay import Overlay, TensorStates, wired
 from meshcut.frontend.torch.state.scalars import PythonMath, Setting, as_number
 from meshcut.frontend.torch.state.shared_memory import has_bytes, local_variables
 from meshcut.frontend.torch.symbolic import identity, refusals, tensors, values
-from meshcut.frontend.torch.symbolic.dtypes import to_numpy, to_torch
+from meshcut.frontend.torch.symbolic.dtypes import to_numpy
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
-from meshcut.frontend.torch.symbolic.values import Call, Routine, Value
+from meshcut.frontend.torch.symbolic.values import Call, Value
 from meshcut.frontend.torch.symbolic.views import Geometry
 from meshcut.frontend.torch.tracing.adoption import adopt
 from meshcut.frontend.torch.tracing.loading import loading_lazily
@@ -59,28 +58,6 @@ _MOST_RENAMINGS = 4
 """A counter whose path is another after each `make` would have the recording start again for ever."""
 SCHEDULED = "_schedule/"
 """The prefix of the batch's leaves that hold the schedule's values."""
-
-
-@dataclass
-class Changing:
-    """What earlier recordings have seen a later step change, and so must be in the state."""
-
-    numbers: dict[str, tuple[Place, type]] = field(default_factory=dict)
-    tensors: set[str] = field(default_factory=set)
-    lost: set[int] = field(default_factory=set)
-    """How many of the numbers each recording could not find again."""
-    real: set[str] = field(default_factory=set)
-    """The paths of the tensors from outside `make` that a step writes to."""
-    apart: set[str] = field(default_factory=set)
-    """The paths of the tensors that share memory with another after the first step, but not after the second."""
-    is_state_read: bool = False
-    """Whether a step could tell an optimizer that has no state from one with zeros."""
-
-    def add_numbers(self, found: Iterable[Change]) -> bool:
-        """Adds the numbers among some changes, and tells whether any is new."""
-        count = len(self.numbers)
-        self.numbers |= {each.after.path: (each.after, _kind(each)) for each in found if _is_numeric(each)}
-        return len(self.numbers) > count
 
 
 class Recorder:
@@ -398,6 +375,14 @@ class Recorder:
         recorded.footprint = Footprint(self._snapshot, Overlay.renewed(before.snapshot, self._snapshot))
         return recorded
 
+    def steady_step(self, batches: Batches) -> Recorded:
+        """Records a later step, and leaves it to the caller to compare the variables that the step leaves."""
+        recorded = self.step(batches)
+        self._counters.require_steady(self._guards, self._by_placeholder(recorded.state))
+        if self.seal.file_read:
+            raise self.seal.file_read
+        return recorded
+
     def needs_more_state(self, before: Moment, batches: Batches) -> bool:
         """Notes the numbers and the constants that the latest step has changed, and tells whether any is new."""
         found = changes_between(before.snapshot, self._snapshot)
@@ -406,7 +391,7 @@ class Recorder:
         if self._changing.add_numbers(found):
             self._changing.lost.add(lost)
             if len(self._changing.lost) > _MOST_RENAMINGS:
-                raise changes.refusal_of(next(filter(_is_numeric, found)), lambda: self._run_step(batches))
+                raise changes.refusal_of(next(filter(is_numeric, found)), lambda: self._run_step(batches))
         now = {name: self._numbering(value) for name, value in self._constants.items()}
         self._changing.tensors |= {name for name, x in before.constants.items() if now.get(name) != self._numbering(x)}
         self._changing.tensors |= before.slots.keys() & self._constants.keys()
@@ -425,7 +410,7 @@ class Recorder:
             recorded.footprint = Footprint(before, Overlay.back_to(before))
             self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
             found = list(before.changes_until(after := self.session.snapshot(roots)))
-            self.noted.extend(each.before for each in found if _notes_a_result(each))
+            self.noted.extend(each.before for each in found if notes_a_result(each))
             if self.seal.file_read or any(each.after.key != "training" for each in found):
                 self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
         return recorded
@@ -439,47 +424,13 @@ class Recorder:
             raise self.seal.file_read
         if not (found := list(before.changes_until(after := look()))):
             return
-        if not (hidden := [each for each in found if not each.after.is_variable and not _is_numeric(each)]):
-            for each in filter(_is_numeric, found):  # As unknown numbers, they cannot be branched on.
-                dtype = torch.int64 if _kind(each) is int else torch.float64
+        if not (hidden := [each for each in found if not each.after.is_variable and not is_numeric(each)]):
+            for each in filter(is_numeric, found):  # As unknown numbers, they cannot be branched on.
+                dtype = torch.int64 if kind_of(each) is int else torch.float64
                 each.after.put(Number(self._input(each.after.path, (), dtype)))
             if run(after).is_like(second):
                 return
         raise changes.refusal_of((hidden or found)[0], lambda: run(after), f"`{title}`")
-
-    def results(
-        self, first: Recorded, later: Recorded, checks: Iterable[str]
-    ) -> tuple[dict[str, Value], dict[str, Value]]:
-        """Returns all that two steps compute under the same names and in the same types, as in "metrics/loss"."""
-        if [each.fmt for each in first.prints] != [each.fmt for each in later.prints]:
-            raise BadInput("The first step calls jax.debug.print with other texts than later ones. Keep them the same.")
-        shapes = [{name: value.shape for name, value in each.metrics.items()} for each in (first, later)]
-        if odd := sorted(shapes[0].items() ^ shapes[1].items()):
-            raise BadInput(
-                f'The metric "{odd[0][0]}" is missing from some steps, or changes its shape. Keep both fixed.'
-            )
-        pairs = {name: (first.state[name], value) for name, value in later.state.items()}
-        for name, value in later.metrics.items():
-            dtype = torch.promote_types(to_torch(value.dtype), to_torch(first.metrics[name].dtype))
-            one, other = (self._replay.converted(each, value.shape, dtype) for each in (first.metrics[name], value))
-            pairs[f"metrics/{name}"] = one, other
-        for message in checks:
-            pairs[f"checks/{message}"] = (
-                self._all(first.checks.get(message, [])),
-                self._all(later.checks.get(message, [])),
-            )
-        return {name: pair[0] for name, pair in pairs.items()}, {name: pair[1] for name, pair in pairs.items()}
-
-    def selected(self, condition: Value, one: Recorded, other: Recorded) -> Recorded:
-        """Returns a recording that is `one` if a condition holds, and otherwise `other`."""
-        if one.is_like(other):
-            return other
-        numbers = [{text: [*map(self._numbering, x)] for text, x in each.checks.items()} for each in (one, other)]
-        odd = [text for text in one.checks | other.checks if numbers[0].get(text) != numbers[1].get(text)]
-        merged = Merge(*self.results(one, other, odd), (), condition).results
-        state = {name: merged[name] for name in other.state}
-        checks = other.checks | {text: [merged[f"checks/{text}"]] for text in odd}
-        return Recorded(state, {name: merged[f"metrics/{name}"] for name in other.metrics}, checks, other.prints)
 
     @property
     def is_first(self) -> Value:
@@ -489,9 +440,6 @@ class Recorder:
     def is_later(self) -> Value:
         """Returns whether a step has been taken."""
         return self._replay.value(~self._replay.tensor(self.is_first))
-
-    def _all(self, conditions: list[Value]) -> Value:
-        return self._replay.apply(_conjunction(len(conditions)), conditions)[0]
 
     def _checks(self) -> dict[str, list[Value]]:
         """Returns the conditions by their messages without the lines, which must not be part of a leaf's name."""
@@ -526,33 +474,9 @@ class Recorder:
         return recorded
 
 
-@cache
-def _conjunction(count: int) -> Routine:
-    types = [jax.ShapeDtypeStruct((), bool)] * count
-    return Routine(lambda *conditions: [reduce(jax.numpy.logical_and, conditions, jax.numpy.array(True))], types)
-
-
 def _twins(snapshot: Snapshot, path: str) -> list[torch.Tensor]:
     """Returns the other tensors on the storage of the one at a path, if that one fills it."""
     tensor = snapshot.tensors.get(path)
     if type(tensor) is not TracedTensor or not Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
         return []
     return [x for x in snapshot.instances(TracedTensor) if x is not tensor and storage_id(x) == storage_id(tensor)]
-
-
-def _is_numeric(change: Change) -> bool:
-    """A boolean is left out, since it is only ever branched on."""
-    are_numbers = all(isinstance(x.was, Real | Number) and not isinstance(x.was, bool) for x in change)
-    is_too_large = any(isinstance(each.was, int) and abs(each.was) >= 1 << 63 for each in change)
-    is_one_place = change.before.path == change.after.path and change.after.is_writable
-    return are_numbers and is_one_place and not is_too_large and not change.after.outermost_copy
-
-
-def _notes_a_result(change: Change) -> bool:
-    is_result = isinstance(change.after.was, Number) or tensors.is_unknown_scalar(change.after.was)
-    return is_result and change.before.is_variable and isinstance(change.before.was, Real | None)
-
-
-def _kind(change: Change) -> type:
-    kinds = [each.was.kind if isinstance(each.was, Number) else type(each.was) for each in change]
-    return int if all(issubclass(kind, Integral) for kind in kinds) else float

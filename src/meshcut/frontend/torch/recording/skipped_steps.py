@@ -20,6 +20,7 @@ import numpy as np
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches.delivery import Batches, Evaluations
+from meshcut.frontend.torch.recording.joining import selected
 from meshcut.frontend.torch.recording.recorded import Moment, Phase, Recorded
 from meshcut.frontend.torch.recording.recorder import Recorder
 from meshcut.frontend.torch.state.heap import Change
@@ -122,7 +123,7 @@ class SkippedSteps:
         except BadInput:
             return _failing(_leading_to(0, steady.step))
         for number, known in self._states.items():
-            if _is_same_state(known.moment, moment):
+            if not differences(known.moment, moment):
                 return _leading_to(number, recorded)
         types = [{(name, x.shape, x.dtype) for name, x in each.state.items()} for each in (recorded, steady.step)]
         if len(self._states) >= _MOST_STATES or not types[0] <= types[1]:
@@ -151,9 +152,9 @@ class SkippedSteps:
             one = replace(one, state=completed(one.state, state), metrics=completed(one.metrics, metrics))
             other = replace(other, state=completed(other.state, state))
             try:
-                return self._recorder.selected(condition, one, other)
+                return selected(self._replay, condition, one, other)
             except BadInput:
-                return self._recorder.selected(condition, _failing(other), other)
+                return selected(self._replay, condition, _failing(other), other)
 
 
 def _leading_to(number: int, recorded: Recorded) -> Recorded:
@@ -168,7 +169,9 @@ def _changes(one: Moment, other: Moment) -> list[Change]:
     return [each for each in changes_between(one.snapshot, other.snapshot) if not each.after.group.is_in_cache]
 
 
-def _is_same_state(one: Moment, other: Moment) -> bool:
+def differences(one: Moment, other: Moment, ignored: tuple[str, ...] = ()) -> list[str]:
+    """Returns the variables and constants that differ between two moments, but for paths with some prefixes."""
     number = Numbering()
-    constants = [{name: number(value) for name, value in each.constants.items()} for each in (one, other)]
-    return constants[0] == constants[1] and one.slots.keys() == other.slots.keys() and not _changes(one, other)
+    constants = [{(name, number(value)) for name, value in each.constants.items()} for each in (one, other)]
+    paths = [each.after.path for each in _changes(one, other) if not each.after.path.startswith(ignored)]
+    return [*paths, *sorted({name for name, _ in constants[0] ^ constants[1]} | one.slots.keys() ^ other.slots.keys())]

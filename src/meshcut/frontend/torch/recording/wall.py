@@ -10,19 +10,22 @@ Whatever the host's code tells the step shows on the tape (tape.py).
 """
 
 import contextlib
+import functools
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
 import torch
 
-from meshcut.data import Rows
-from meshcut.errors import BrokenRule
-from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, shapes_of
+from meshcut.data import Rows, placing
+from meshcut.errors import BadInput, BrokenRule, DataFault
+from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, leaves_of
+from meshcut.frontend.torch.recording import reshaping
 from meshcut.frontend.torch.recording.originals import Originals
-from meshcut.frontend.torch.recording.recorded import Phase
+from meshcut.frontend.torch.recording.recorded import Phase, Recorded
 from meshcut.frontend.torch.recording.recorded_run import RecordedRun
 from meshcut.frontend.torch.recording.recorder import SCHEDULED
 from meshcut.frontend.torch.recording.schedule import PROBED_STEPS
@@ -40,6 +43,7 @@ from meshcut.frontend.torch.tracing.session import LEAST_DATASET
 
 T = TypeVar("T")
 _PROBED_BATCHES = 3
+_MOST_SHAPES = 64
 _MANY_CALLS = 10**9
 
 
@@ -84,6 +88,7 @@ class Wall:
         """The real tensors that the step has only moved to its device. The host's code gets those, not the copies."""
         self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
         self._originals, self.stand_ins = Originals(recorded_run), StandIns(recorded_run)
+        self._reshaped = functools.lru_cache(_MOST_SHAPES)(self._record_for)
         with self.as_recorded():
             self._tapes = {phase.batches: self._tapes_of(phase, evaluations) for phase in recorded_run.steady}
             reached = Snapshot(recorded_run.roots())
@@ -121,6 +126,45 @@ class Wall:
                 self._with_flags[flags] = self.recorded_run.with_flags(flags)
             return self._with_flags[flags]
 
+    def with_shapes(
+        self, flags: tuple[str, ...], number: int, function: str, shapes: Shapes, may_be_first: bool
+    ) -> RecordedRun:
+        """Returns the same with the step, or an evaluation, for other shapes than the batch of this number has."""
+        with self.as_recorded():
+            run, steady = self.with_flags(flags), self._steady(number)
+            batches, recorded, _ = self._reshaped(steady, function, shapes)
+            if function != "step":
+                changed = replace(steady, evaluated=steady.evaluated | {function: recorded})
+                return run.with_phase(changed, None, {function: (run.evaluations[function][0], batches)})
+            first = reshaping.first_step(run, batches) if may_be_first and steady is run.steady[0] else None
+            return run.with_phase(replace(steady, batches=batches, step=recorded), first, {})
+
+    def batches_of(self, number: int, function: str) -> Batches:
+        """Returns the batches that the step or an evaluation has been recorded for, at the batch of this number."""
+        run = self.recorded_run
+        return run.phase_of(number).batches if function == "step" else run.evaluations[function][1]
+
+    def _steady(self, number: int) -> Phase:
+        run = self.recorded_run
+        return run.steady[run.phases.index(run.phase_of(number))]
+
+    def _tape_for(self, number: int, function: str, batch: Any) -> Tape:
+        """Returns the tape for the shapes of a batch, which follows or is the training batch of this number."""
+        steady, batches = self._steady(number), self.batches_of(number, function)
+        shapes = batches.other_shapes(leaves_of(batch))
+        return self._reshaped(steady, function, shapes)[2] if shapes else self._tapes[steady.batches][batches]
+
+    def _record_for(self, steady: Phase, function: str, shapes: Shapes) -> tuple[Batches, Recorded, Tape]:
+        run, batches = self.recorded_run, self.batches_of(steady.batches.number, function).reshaped(shapes)
+        try:
+            if function == "step":
+                recorded, evaluate = reshaping.later_step(run, steady, batches), None
+            else:
+                recorded, evaluate = reshaping.evaluation(run, steady, function, batches), run.evaluations[function][0]
+        except BadInput as refusal:  # Another try would go the same way.
+            raise DataFault(str(refusal)) from None
+        return batches, recorded, Tape(run, steady, batches, recorded, evaluate)
+
     def guarded(self, missing: set[str]) -> set[str]:
         """Returns those of some leaves that the first step may initialise, although `make` creates them."""
         made = set(self.recorded_run.recorder.made.state)
@@ -133,7 +177,7 @@ class Wall:
             for number in range(_PROBED_BATCHES):
                 after_a_step = self._sample(number)
                 again = self._sample(number) if number == 1 else after_a_step
-                self.confirm_step(number)
+                self.confirm_step(number, records=False)
                 if again != after_a_step and self._sample(number) == after_a_step:
                     reason = "The job's `batch` reads a variable that it sets and that the step resets."
                     remedy = "A batch is also made with no step before it, so work the value out from its number."
@@ -180,16 +224,15 @@ class Wall:
             self._latest = step, batch
         return scheduled | arrays
 
-    def evaluation_batch(self, kinds: Iterable[Batches], number: int, steps: int) -> dict[str, Any]:
-        """Makes a batch to evaluate on after so many `steps`. Its function was recorded for some `kinds` of shapes."""
-        kinds = list(kinds)
-        batch, arrays = self._make(kinds[0], number, steps)
-        if self.is_pure and number >= _PROBED_BATCHES:
-            return arrays
-        tapes = self._tapes[self.recorded_run.phase_of(max(steps - 1, 0)).batches]
-        with self.as_recorded(), self._refusing_for_good():
-            if kind := next((each for each in kinds if each in tapes and each.shapes == shapes_of(arrays)), None):
-                tapes[kind].confirm(batch, f"{kind.name}({number})")
+    def evaluation_batch(self, function: str, number: int, steps: int) -> dict[str, Any]:
+        """Makes a batch for an evaluation that follows so many `steps`."""
+        batches = self.recorded_run.evaluations[function][1]
+        batch, arrays = self._make(batches, number, steps)
+        block = placing.own_block()  # In `for_shapes` no evaluation will follow, so no new shape is recorded.
+        is_only_looked_at = block and block.number is None and batches.other_shapes(arrays)
+        if not is_only_looked_at and not (self.is_pure and number >= _PROBED_BATCHES):
+            with self.as_recorded(), self._refusing_for_good():
+                self._tape_for(max(steps - 1, 0), function, batch).confirm(batch, f"{batches.name}({number})")
         return arrays
 
     def _make(self, batches: Batches, number: int, steps: int) -> tuple[Any, dict[str, Any]]:
@@ -202,19 +245,26 @@ class Wall:
         batch, arrays = run(partial(batches.make, number))
         return batch, {name: guarded(leaf) if isinstance(leaf, Rows) else leaf for name, leaf in arrays.items()}
 
-    def confirm_step(self, step: int) -> None:
-        """Refuses a step for whose own batch Python would not do what was recorded."""
+    def confirm_step(self, step: int, records: bool = True) -> None:
+        """Refuses a step for whose own batch Python would not do what was recorded.
+
+        Unless it `records`, the first batch stands in for one that has other shapes.
+        """
         with self._lock:
             if self._latest[0] != step:
                 self.batch(step)
+            batch, batches = self._latest[1], self.batches_of(step, "step")
             with self._refusing_for_good():
-                self.confirm(self._latest[1], step, f"batch({step})")
+                self.confirm(
+                    batch if records or not batches.other_shapes(leaves_of(batch)) else batches.first,
+                    step,
+                    f"batch({step})",
+                )
 
     def confirm(self, batch: Any, step: int, label: str, scheduled_to: int | None = None) -> None:
         """Does the same for any batch, which errors call `label`."""
         if self.is_pure and step >= _PROBED_BATCHES:
             return
-        batches = self.recorded_run.phase_of(step).batches
         with self._lock:
             self.stand_ins.require_in_place()
             with self.stand_ins.lifted():
@@ -223,7 +273,7 @@ class Wall:
             if self._schedule and self._schedule.position != position:
                 self.scheduled(position, moves=True)
             with self.as_recorded():
-                self._tapes[batches][batches].confirm(batch, label)
+                self._tape_for(step, "step", batch).confirm(batch, label)
 
     def as_batch(self, batches: Batches, steps: int, read: Callable[[], T]) -> T:
         """Calls a function that reads the data, under the rules for a batch that follows so many steps."""

@@ -206,6 +206,8 @@ class Replay:
             return self._search.explain(found, step, leaf)
         for at, leaf in replayed.nans.items():
             advice = f"To find its line, add --step {at}." if at < step else "It did not come back in the search."
+            if at == step and scratch.first("shapes_compiled"):
+                advice = "The search did not find its line. It covers only a batch with the shapes of the first."
             return None, [f'At step {at}, the leaf "{leaf}" gains a NaN. {advice}']
         if (leaf := self._record.nans.get(step)) is not None:  # A state of one array has the empty name.
             return None, [f'In the run, the leaf "{leaf}" gained a NaN at step {step}. In the replay it does not.']

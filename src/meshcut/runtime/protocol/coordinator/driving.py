@@ -9,7 +9,6 @@ from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, EndA
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.keeping import Keeping
 from meshcut.runtime.protocol.events import Effect
-from meshcut.runtime.protocol.messages import Cause, Fault
 
 
 class Driving:
@@ -20,7 +19,7 @@ class Driving:
         self._commits, self._keeping, self._effects = commits, keeping, effects
         self._reported: Standing | None = None
         self._saves_tried = self._saves_confirmed = 0
-        self._doubted: tuple[int, int, str] | None = None
+        self._doubted: tuple[int, int] | None = None
         """The generation and the wishes that have last cast doubt on the commit."""
         self._failed_save: tuple[int, str] | None = None
 
@@ -33,8 +32,7 @@ class Driving:
         self._keeping.heard = wishes.heard
         if wishes.last_step < config.last_step:
             yield EndAfter(wishes.last_step)
-        restarts = wishes.program not in ("", config.program) and not is_stopping
-        if state and (restarts or wishes.save is not None):
+        if state and wishes.save is not None:
             self._doubt_once(state, wishes)
         if wishes.save is not None and wishes.save == self._commits.step:
             if state.confirming.allows(restarts=False) if state else lacks_machines:  # Nobody could mend it then.
@@ -46,15 +44,6 @@ class Driving:
         window = state.window
         window.last_step = min(window.last_step, wishes.last_step)
         state.may_commit_until = window.run_until if is_stopping else wishes.heard
-        state.ends.program_until = window.run_until if restarts else state.ends.program_until
-        if restarts:
-            if self._commits.is_latest_lost:  # The new workers would have nothing to replay the caller's steps from.
-                if window.run_until not in window.saves:
-                    window.save_soon()
-                    yield Tell.WORKING
-            elif state.confirming.allows(restarts):
-                yield Abort(Fault(Cause.MOVE, "the workers load a function of the caller's"))
-            return
         if state.healing_fault and wishes.save == self._commits.step and not self._commits.is_reported:
             yield Abort(state.healing_fault)  # The caller waits for these copies, and no save will try them again.
             return
@@ -69,9 +58,9 @@ class Driving:
                 self._failed_save = wishes.saves_asked, state.save_error
 
     def _doubt_once(self, state: GenerationState, wishes: Wishes) -> None:
-        if (asked := (state.generation, wishes.saves_asked, wishes.program)) != self._doubted:
+        if (asked := (state.generation, wishes.saves_asked)) != self._doubted:
             self._doubted = asked
-            state.confirming.doubt(awaits_restore=wishes.save is not None or self._commits.has_bases)
+            state.confirming.doubt(awaits_restore=True)
 
     def report(self, config: CoordinatorConfig, state: GenerationState | None, is_storage_stuck: bool) -> None:
         """Tells the caller where the run stands, if that has changed."""
@@ -80,7 +69,6 @@ class Driving:
         first_step = config.parent.step if config.parent else 0
         standing = Standing(
             generation=state.generation if state else 0,
-            program=config.program,
             workers=len(config.rank_order),
             finished=state.reported if state else first_step if log.step is None else log.step,
             committed=log.step if self._commits.is_reported else None,

@@ -14,6 +14,7 @@ from meshcut.runtime.protocol.events.agent import (
     CoordinatorReached,
     CoordinatorSaid,
     Discard,
+    FetchAdditionFor,
     FetchProgram,
     FreeSlots,
     HandedOver,

@@ -12,6 +12,7 @@ from meshcut.runtime.protocol.messages import (
     FromChild,
     FromCoordinator,
     Message,
+    WantsAddition,
 )
 
 
@@ -157,6 +158,15 @@ class FetchProgram(Effect, frozen=True):
     """
 
     coordinator: int
+
+
+class FetchAdditionFor(Effect, frozen=True):
+    """Get an addition to a plan from a coordinator, however long that takes, and answer the child that wants it."""
+
+    child: int
+    coordinator: int
+    plan: str
+    wanted: WantsAddition
 
 
 class Spawn(Effect, frozen=True):

@@ -31,6 +31,7 @@ from meshcut.runtime.protocol.messages.slots import Kept, Slot, SlotOffer
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 from meshcut.runtime.protocol.messages.within_machine import (
     Abort,
+    AdditionReady,
     BatchesReady,
     CannotLoad,
     Confirmed,
@@ -54,5 +55,6 @@ from meshcut.runtime.protocol.messages.within_machine import (
     StepDone,
     ToLoader,
     ToWorker,
+    WantsAddition,
     WantsSetBatches,
 )

@@ -92,6 +92,13 @@ class MakeSetBatches(MakeBatches, frozen=True):
     """Asks likewise for some batches to evaluate on (see set_batches.py). They come before any others."""
 
 
+class AdditionReady(Message, frozen=True):
+    """Answers a WantsAddition, with a file that can be read until the child asks again."""
+
+    serial: int
+    path: str
+
+
 # From workers and the loader to their agent.
 
 
@@ -122,6 +129,16 @@ class Heartbeat(Message, frozen=True):
     """How many records a loader has read since its last heartbeat, on its way to a place or to fill a window."""
     is_held: bool = False
     """Whether a loader's batch is waiting for an observer, which may take as long as it likes."""
+    awaits_addition: bool = False
+    """Whether a loader's batch is waiting for the command to compile a function for its shapes."""
+
+
+class WantsAddition(Message, frozen=True):
+    """Asks for a function that the program lacks (see services/additions.py)."""
+
+    generation: int
+    serial: int
+    name: str
 
 
 class Ready(Message, frozen=True):
@@ -249,8 +266,8 @@ class SetBatchReady(Message, frozen=True):
     cause: Cause = Cause.ERROR
 
 
-ToWorker = Load | Join | Lease | Abort
-ToLoader = Load | MakeBatches | MakeSetBatches
+ToWorker = Load | Join | Lease | Abort | AdditionReady
+ToLoader = Load | MakeBatches | MakeSetBatches | AdditionReady
 FromChild = (
     Heartbeat
     | Ready
@@ -270,4 +287,5 @@ FromChild = (
     | BatchesReady
     | WantsSetBatches
     | SetBatchReady
+    | WantsAddition
 )

@@ -1,0 +1,31 @@
+# New shapes and functions, with no restart
+
+## The problem
+
+A run had one step, for one shape. A collator that pads to the longest row, which is what most fine-tuning scripts have, ended the run at its second batch.
+Under `meshcut.open`, each new function or shape of a call cost a commit and new workers.
+
+## The design
+
+An *addition* is one function, compiled for the shardings that the state already has. Its name says all that it depends on, as in `step//4x96,4x96`.
+
+- **It is pulled, by name.** A loader that meets a new shape asks for it, and so does a worker that lacks it. Requests go through the agent and the coordinator to the command, which compiles each once.
+  No record of them is kept in the log. A resume or a new leader needs none, since the same batch asks for the same name, and the compiler's cache makes that quick.
+- **No agreement is needed.** All ranks run the same functions in the same order, and each generation begins with none. So all load and unload alike. The hash of a batch covers its function's name.
+- **A PyTorch step is recorded from the same moment for every shape,** on the first batch cut or filled up to size. A resumed run meets the shapes in another order, and must get the same programs.
+- **The bound** is the largest peak of the functions that are held, plus the code of all. A worker unloads the least recently used to stay within the cap.
+
+| Weighed | Why it lost |
+|---|---|
+| A commit and a new generation for each shape, as [schedules](schedules.md) have | Shapes come in any order. Every other step would read the state back. |
+| The leader announces each function | It must then be in the log, or a new leader would not know it, and every step would wait for a round trip. |
+| Compiling in each worker | That needs the compiler's memory under the cap, on every rank. |
+| One program with symbolic sizes | The planner's choices and XLA's buffer assignment both need numbers, and the bound comes from them. |
+
+Declared changes of shape still commit and plan afresh. A long sequence may want other shardings of the state, and only a new generation can give it those.
+
+## What it costs
+
+A new shape is a trace, a plan and a compilation. Loaders run only a few batches ahead, so for a large model the workers wait for most of that.
+
+The search for a NaN's line is compiled for the first shapes alone.

@@ -1,0 +1,185 @@
+"""The command's part in additions: it traces and compiles them, and serves them to its coordinator.
+
+The command has the job and the compiler already, so a new shape costs one trace and one plan for the whole run.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import time
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from meshcut import compiler, rpc
+from meshcut.backends.additions import Addition, beside, other_shapes, worst_bounds
+from meshcut.backends.executable import BOUNDS, SET_PREFIX, SHAPES, Bundle, own_name
+from meshcut.compiler.additions import compile_addition
+from meshcut.errors import BadInput, MeshcutError
+from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.reshaping import Reshaper
+from meshcut.job import Job, as_target
+from meshcut.job.saved_leaves import going_on_from
+from meshcut.job.target_devices import on_host
+from meshcut.runtime.config import FetchAddition
+from meshcut.runtime.loader.additions import Refusal
+from meshcut.runtime.loader.errands import Errands
+from meshcut.runtime.loader.sets import require_weights
+from meshcut.runtime.other_plans import Certified, OtherPlans
+from meshcut.runtime.protocol.plans import worst
+from meshcut.runtime.services.additions import send_addition
+from meshcut.runtime.services.plan_keeper import read_records
+from meshcut.sharding import Mesh
+
+MOST_ENCODED_BYTES = 1 << 30
+"""The code of older additions is dropped beyond this. It comes from the compiler's cache if it is needed again."""
+
+Announce = Callable[..., None]
+"""Takes the fields of a `shapes_compiled` event."""
+
+
+class PlanAdditions:
+    """The additions to one of a run's plans. Only the thread that may run the job's code may make one."""
+
+    def __init__(self, job: Job, bundle: Bundle, options: compiler.Options, announce: Announce) -> None:
+        self.bundle, self._announce = bundle, announce
+        self.bounds: dict[str, int] = {name: getattr(bundle, name) for name in BOUNDS}
+        """The worst figures that a worker can have with the additions so far."""
+        self.job, self.options = job, options
+        self.metric_shapes: dict[str, Any] = {}
+        """For the step in each of its shapes, the pytree of its metrics."""
+        self.reshaper = Reshaper(job, options.ignore_constraints, bundle.target.platform)
+        self._described: dict[str, Addition] = {}
+        """Each addition without its code."""
+        self._encoded: dict[str, bytes] = {}
+
+    def bundle_with(self, name: str) -> Bundle:
+        """Returns the bundle with the description of a function. Any thread may call this."""
+        return self.bundle if name in self.bundle.functions else beside(self.bundle, [self._described[name]])
+
+    def encoded(self, name: str) -> bytes | None:
+        """Returns an addition as it travels, if its code is at hand. Any thread may call this."""
+        return self._encoded.get(name)
+
+    def is_known(self, name: str) -> bool:
+        """Returns whether a function has been certified."""
+        return name in self.bundle.functions or name in self._described
+
+    def add_shapes(self, name: str) -> bytes:
+        """Compiles one of the job's functions for the shapes in a name, and returns it as it travels."""
+        if encoded := self.encoded(name):
+            return encoded
+        function, listed, began_at = own_name(name), other_shapes(self.bundle, name), time.monotonic()
+        try:
+            if function.startswith(SET_PREFIX):
+                require_weights(self.bundle, name, self.job.evaluations[function.removeprefix(SET_PREFIX)])
+            with self.tracing():
+                traced = self.reshaper.trace(name)
+            self.add(name, traced, f"`{function}`")
+            self.metric_shapes[name] = traced.result_shapes[1] if function == "step" else traced.result_shapes
+        except MeshcutError as error:
+            error.args = (f"With {listed}: {error}",)
+            raise
+        self._announce(function=function, shapes=listed, seconds=round(time.monotonic() - began_at, 3), **self.bounds)
+        return self._encoded[name]
+
+    def add(self, name: str, traced: TracedFunction, title: str) -> None:
+        """Compiles a function of the state under a name. It raises DoesNotFit if the cap has no room for that."""
+        with on_host():
+            addition, figures, _ = compile_addition(name, traced, self.bundle, self.options, title)
+        self._encoded[name] = msgspec.msgpack.encode(addition)
+        while sum(map(len, self._encoded.values())) > MOST_ENCODED_BYTES and len(self._encoded) > 1:
+            del self._encoded[next(iter(self._encoded))]
+        self._described[name] = _without_code(addition, self.bundle)
+        peak_bytes, process_bytes = worst_bounds(self.bundle, self._described.values())
+        found = {name: getattr(figures, name) for name in ("sent_bytes", "machine_sent_bytes", "collectives")}
+        self.bounds = worst(self.bounds, found | {"peak_bytes": peak_bytes, "process_bytes": process_bytes})
+
+    def forget(self, name: str) -> None:
+        """Drops a caller's function that no worker can still hold."""
+        del self._described[name]
+        self._encoded.pop(name, None)
+
+    @contextlib.contextmanager
+    def tracing(self) -> Iterator[None]:
+        """Returns the context in which the job's code sees what it saw when the bundle was compiled."""
+        state = (leaf.name for leaf in self.bundle.state)
+        with on_host(), as_target(self.bundle.target.accelerator), going_on_from(state):
+            yield
+
+
+def _without_code(addition: Addition, bundle: Bundle) -> Addition:
+    """Returns what describes an addition. It shares the leaves of the state with the bundle."""
+    each, state = addition.executable, bundle.state
+    outputs = (*state[: each.donated], *each.outputs[each.donated :])
+    return replace(
+        addition, executable=replace(each, code=b"", inputs=(*state, *each.inputs[len(state) :]), outputs=outputs)
+    )
+
+
+class Additions:
+    """The additions to all of a run's plans."""
+
+    def __init__(self, job: Job, bundle: Bundle, options: compiler.Options, results: Mapping[str, Any]) -> None:
+        """`results` are the `Compiled.result_shapes` of the run's own plan."""
+        self._job, self._options = job, options
+        self.announce: Announce = lambda **_: None
+        self.own = PlanAdditions(job, bundle, options, self._announce)
+        self.own.reshaper.note_results(results["init"], results["step"][0])
+        self.own.metric_shapes["step"] = results["step"][1]
+        self._by_plan = {"": self.own}
+
+    @property
+    def bounds(self) -> dict[str, int]:
+        """The worst figures of all additions so far."""
+        return worst(*(each.bounds for each in list(self._by_plan.values())))
+
+    @contextlib.contextmanager
+    def served(self, plans: OtherPlans, secret: rpc.Secret, errands: Errands) -> Iterator[rpc.Address]:
+        """Answers requests for as long as the context lasts, and yields the address on loopback."""
+
+        def make(request: FetchAddition) -> bytes:
+            try:
+                if SHAPES not in request.name:
+                    raise BadInput("The function of an earlier call is no longer known.")
+                return self._of_plan(request.plan, plans).add_shapes(request.name)
+            except MeshcutError as refusal:
+                return msgspec.msgpack.encode(Refusal(str(refusal)))
+            except Exception as error:  # The run must still commit its steps, and end.
+                return msgspec.msgpack.encode(Refusal(f"Meshcut failed to compile {request.name}: {error!r}"))
+
+        async def answer(request: FetchAddition) -> bytes:
+            encoded = self._by_plan[request.plan].encoded(request.name) if request.plan in self._by_plan else None
+            if encoded:
+                return encoded
+            return await asyncio.wrap_future(errands.submit(partial(make, request), is_dispensable=True))
+
+        async def serve(channel: rpc.Channel) -> None:
+            async for request in channel:
+                await send_addition(channel, answer(request))
+
+        with rpc.serving_on_a_thread(secret, FetchAddition, serve, "meshcut-additions") as address:
+            yield address
+
+    def _announce(self, **fields: object) -> None:
+        self.announce(**fields)
+
+    def _of_plan(self, name: str, plans: OtherPlans) -> PlanAdditions:
+        if name not in self._by_plan:
+            with open(plans.results_path, "rb") as file:
+                known = [*plans.scheduled, *read_records(file, Certified)]
+            plan, encoded = next((each.plan, each.bundle) for each in known if each.plan and each.plan.name == name)
+            bundle = msgspec.msgpack.decode(encoded, type=Bundle)
+            first = max(number for number in (0, *self._job.shape_changes) if number <= plan.after)
+            with self.own.tracing():
+                job = dataclasses.replace(self._job.with_shapes_of(first), mesh=plan.mesh)
+                assert plan.stored
+                if not compiler.is_plan_for(plan.stored.plan_file, job, self._options.ignore_constraints):
+                    raise BadInput(
+                        f"On {Mesh.of(plan.mesh)} a new shape cannot be compiled, since the step reads the mesh."
+                    )
+            self._by_plan[name] = PlanAdditions(job, bundle, self._options, self._announce)
+        return self._by_plan[name]

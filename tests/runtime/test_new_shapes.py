@@ -1,0 +1,113 @@
+"""Batches of any shape, in any order. The workers keep their state, and load a function for each new one."""
+
+import signal
+from pathlib import Path
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import psutil
+import pytest
+
+import meshcut
+from meshcut.backends import additions
+from meshcut.runtime import read_events
+from tests.runtime.commands import train
+from tests.runtime.ragged_job import build
+
+JOB, MESH = Path(__file__).with_name("ragged_job.py"), {"data": 2, "model": 2}
+
+
+def events(run_dir, name):
+    return [event for event in read_events(run_dir) if event["event"] == name]
+
+
+def on_one_device(job, steps):
+    state, metrics = job.init(jax.random.key(0)), []
+    for number in range(steps):
+        state, found = jax.jit(job.step)(state, job.batch(number))
+        metrics.append(found["rows"].tolist())
+    return state, metrics
+
+
+@pytest.mark.parametrize("flags", [(), ("--engine", "jax"), ("--microbatches", 3)], ids=str)
+def test_a_run_equals_one_device_and_restarts_nothing(tmp_path, flags):
+    job = build(MESH)
+    state, metrics = on_one_device(job, 10)
+    with train(tmp_path, "--eval-every", 10, "--json", *flags, steps=10, job=JOB) as command:
+        result = command.result()
+    assert [event["metrics"]["rows"] for event in events(tmp_path, "step")] == metrics
+    batches = job.evaluations["valid"].data
+    total = sum(int(state["table"][each["ids"]].sum()) for each in batches)
+    wanted = {"valid/total": total, "valid/tokens": sum(each["ids"].size for each in batches)}
+    assert result["evaluation"] == wanted and not result["failures"]
+    assert len(events(tmp_path, "worker_started")) == 4 and len(events(tmp_path, "resume")) <= 1
+    compiled = events(tmp_path, "shapes_compiled")
+    assert [each["function"] for each in compiled].count("step") == 3
+    assert (
+        result["measured_process_bytes"] <= result["process_bytes"] == max(each["process_bytes"] for each in compiled)
+    )
+    assert result["measured_sent_bytes"] <= result["sent_bytes"] or "jax" in flags
+
+
+def test_floats_have_the_same_digest_through_a_kill_and_a_resume(tmp_path):
+    flags = "--set", "dtype=float32", "--commit-every", 5, "--json"
+    with train(tmp_path / "plain", *flags, steps=400, job=JOB) as command:
+        wanted = command.result()["state_digest"]
+    with train(tmp_path / "run", *flags, steps=206, job=JOB) as command:
+        command.await_event("shapes_compiled")
+        psutil.Process(command.pid("worker_started", rank=1)).send_signal(signal.SIGKILL)
+        assert command.result()["failures"]
+    with train(tmp_path / "run", *flags, steps=400, job=JOB) as command:
+        assert command.result()["state_digest"] == wanted
+
+
+def test_a_shape_that_cannot_fit_ends_the_run_after_a_commit_of_the_step_before(tmp_path):
+    with train(tmp_path, "--set", "huge_at=4", "--memory", "12MB", "--commit-every", 100, steps=9, job=JOB) as command:
+        assert command.wait() == 1
+        assert "step 5: With ids [2048, 2048]: This step does not fit" in command.errors
+    assert events(tmp_path, "commit")[-1]["step"] == 4 and len(events(tmp_path, "failure")) == 1
+
+
+def test_a_job_object_takes_new_shapes_and_passes_its_check(tmp_path):
+    job = build(MESH, lengths=2)
+    assert meshcut.train(job, steps=3, run_dir=tmp_path).metrics["rows"] == on_one_device(job, 3)[1][-1]
+    assert meshcut.check(job, steps=2, force_rewrites=False)
+
+
+def test_a_loop_has_more_functions_than_fit_together_and_survives_a_kill(tmp_path):
+    job, constants = build({"data": 2, "model": 1}), [np.full(1 << 20, each, np.int32) for each in range(3)]
+    functions = [jax.jit(lambda state, at, table=each: state["seen"] + jnp.take(table, at)) for each in constants]
+    state = job.init(jax.random.key(0))
+    with meshcut.open(job, run_dir=tmp_path, memory=14 << 20, commit_every=100) as run:
+        with pytest.raises(meshcut.DoesNotFit, match=r"With ids \[2048, 2048\]"):
+            run.step({"ids": np.zeros((2048, 2048), np.int32)})
+        for number in range(8):
+            assert run.call(functions[number % 3], 5) == state["seen"] + number % 3
+            state, metrics = jax.jit(job.step)(state, job.batch(number))
+            np.testing.assert_array_equal(run.step(job.batch(number))["rows"], metrics["rows"])
+            if number == 5:
+                assert len(events(tmp_path, "worker_started")) == 2 and not events(tmp_path, "commit")
+                psutil.Process(events(tmp_path, "worker_started")[0]["pid"]).kill()
+    assert run.result.failures == 1 and run.peak_bytes <= 14 << 20
+    assert run.result.measured_process_bytes <= run.process_bytes
+
+
+def test_a_static_field_that_comes_with_other_shapes_is_not_ignored(tmp_path):
+    @jax.tree_util.register_static
+    class Scale(int):
+        pass
+
+    def step(state, batch):
+        return state + batch[0].sum() * int(batch[1]), {}
+
+    job = meshcut.Job({"a": 1}, lambda key: jnp.float32(0), lambda n: (np.ones(1, np.float32), Scale(1)), step)
+    with meshcut.open(job, run_dir=tmp_path) as run:
+        run.step((np.ones(2, np.float32), Scale(1)))
+        with pytest.raises(meshcut.BadInput, match="compute something else"):
+            run.step((np.ones(3, np.float32), Scale(2)))
+
+
+@pytest.mark.parametrize("shapes", [[(4, 96), (), (0,)], [()], [(3,)]])
+def test_a_name_gives_back_its_shapes(shapes):
+    assert additions.shapes_in(additions.name_with_shapes("evaluate/a", shapes)) == shapes
