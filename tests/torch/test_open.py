@@ -108,3 +108,27 @@ def test_a_change_to_a_tensor_of_any_layout_is_noticed():
         before = call(total)
         (tensor.data if torch.is_tensor(tensor) else tensor).__iadd__(1)
         assert call(total) == 2 * before
+
+
+def test_the_weights_are_those_of_the_exported_folder(tmp_path):
+    from safetensors.torch import load_file
+    from transformers import AutoModelForCausalLM, MixtralConfig
+
+    sizes = {"hidden_size": 16, "intermediate_size": 8, "num_attention_heads": 2, "num_key_value_heads": 1}
+    config = MixtralConfig(vocab_size=11, num_hidden_layers=1, num_local_experts=2, **sizes)
+
+    def make():
+        model = AutoModelForCausalLM.from_config(config)
+        return model, torch.optim.SGD(model.parameters(), lr=0.5)
+
+    def step(model, optimizer, tokens):
+        model(tokens, labels=tokens).loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+    job = meshcut.torch.job({"data": 2}, make, step, lambda _: torch.arange(8).reshape(2, 4))
+    with meshcut.open(job, run_dir=tmp_path / "run") as run:
+        run.step()
+        got = dict(run.weights(torch.bfloat16))
+    meshcut.export(tmp_path / "run", tmp_path / "out", huggingface=True, dtype="bfloat16")
+    torch.testing.assert_close(got, load_file(next((tmp_path / "out").glob("*.safetensors"))), rtol=0, atol=0)

@@ -35,5 +35,8 @@ class Dialect(Protocol):
     def batch(self, given: Any, step: int) -> Any:
         """Returns a batch that the caller gives as the job's own `batch(step)` would, or raises BadInput."""
 
+    def tensor(self, array: Any) -> Any:
+        """Returns a contiguous NumPy array as the caller's kind of array, on the same memory."""
+
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
         """Takes the arguments of a call, the name of its function, and the step that it follows."""

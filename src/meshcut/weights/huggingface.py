@@ -131,9 +131,8 @@ def folder_files(
     _require_leaves(reader, folder)
     for name, content in (folder.opening_in(dtype) if dtype else folder).files.items():
         yield name, _whole(content)
-    wide = set(folder.never_rounded.get(dtype or "", ()))
     for name, file in folder.weights.items():
-        arrays = {key: _converted(array, None if array.leaf in wide else dtype) for key, array in file.arrays.items()}
+        arrays = arrays_in(folder, file, dtype)
         shards = _shards(name, WeightsFile(arrays, file.is_sharded), taken)
         yield from ((shard, partial(_safetensors, reader, held, file.metadata)) for shard, held in shards.items())
         if file.is_sharded:
@@ -146,8 +145,22 @@ def _whole(data: bytes) -> Content:
     return lambda: [data]
 
 
-def _converted(array: FolderArray, dtype: str | None) -> FolderArray:
-    return msgspec.structs.replace(array, dtype=dtype) if dtype and "float" in array.dtype else array
+def arrays_in(folder: ModelFolder, file: WeightsFile, dtype: str | None) -> dict[str, FolderArray]:
+    """Returns a file's arrays with floats as `dtype`, if that is given, but for those that the library keeps wide."""
+    wide = set(folder.never_rounded.get(dtype or "", ()))
+
+    def in_dtype(array: FolderArray) -> FolderArray:
+        is_rounded = "float" in array.dtype and array.leaf not in wide
+        return msgspec.structs.replace(array, dtype=dtype) if dtype and is_rounded else array
+
+    return {key: in_dtype(array) for key, array in file.arrays.items()}
+
+
+def with_all_bits(window: np.ndarray, exact: np.ndarray) -> np.ndarray:
+    """Returns a part of a 64-bit tensor, given the same part of its own leaf and of the one under `EXACT`."""
+    wide = exact.reshape(-1).view(f"{window.dtype.kind}{2 * window.itemsize}")
+    with np.errstate(over="ignore"):
+        return np.where(wide.astype(window.dtype) == window.reshape(-1), wide, window.reshape(-1))
 
 
 def _bytes(array: FolderArray) -> int:
@@ -181,9 +194,7 @@ def _safetensors(reader: Reader, arrays: Mapping[str, FolderArray], more: dict[s
         for box in boxes.strips(array.box, WINDOW_BYTES // leaf.itemsize):
             window = _read(reader, leaf.name, box)
             if EXACT + leaf.name in reader.schema.by_name:
-                wide = _read(reader, EXACT + leaf.name, box).reshape(-1).view(f"{window.dtype.kind}{2 * leaf.itemsize}")
-                with np.errstate(over="ignore"):
-                    window = np.where(wide.astype(window.dtype) == window.reshape(-1), wide, window.reshape(-1))
+                window = with_all_bits(window, _read(reader, EXACT + leaf.name, box))
             yield boxes.raw_bytes(converted(window, array.dtype, leaf.name))
 
 

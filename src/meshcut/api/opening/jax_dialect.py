@@ -29,6 +29,9 @@ class JaxDialect:
     def batch(self, given: Any, step: int) -> Any:
         return self._batches.check(given, "The batch")
 
+    def tensor(self, array: Any) -> Any:
+        return array
+
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
         call = Call(_ALL_TRACED, args, kwargs)
         return Arguments(call.arguments, call.signature, partial(_translate, call), None)

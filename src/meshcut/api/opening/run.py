@@ -6,6 +6,7 @@ import functools
 import os
 import sys
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
@@ -17,6 +18,7 @@ from meshcut import runtime
 from meshcut.api.opening.functions import Functions, as_pytree, title_of
 from meshcut.api.opening.interrupts import leaving_on_sigterm
 from meshcut.api.opening.jax_dialect import JaxDialect
+from meshcut.api.opening.weights import Group, groups_of, published
 from meshcut.api.training import Request
 from meshcut.backends.executable import Leaf
 from meshcut.data.reading import Reading
@@ -27,6 +29,7 @@ from meshcut.job import hashing
 from meshcut.job.hashes import Parts
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
+from meshcut.job.weights import Patterns
 from meshcut.report.monitor import Monitor
 from meshcut.report.progress import Notices
 from meshcut.report.run_metrics import RunMetrics
@@ -156,6 +159,29 @@ class Run:
             leaves = self._additions.bundle_with(found.name).batch_of(found.name)
             arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
             return found.results(self._ask(caller.Call(arrays, found.name)).arrays)
+
+    def weights(self, dtype: Any = None, only: Patterns = ()) -> Iterator[tuple[str, Any]]:
+        """Yields the name and the whole tensor of each weight, with floats as `dtype`. Nothing is committed.
+
+        The names are those of `export --huggingface`, or for a JAX job those of the state's leaves. `only` has regular
+        expressions for them. Take no step before the last tensor has come.
+        """
+        with self._using():
+            arrays = published(self._bundle.state, self._driven.prepared.model_folder, dtype, only)
+            return self._weights_after(self.steps_done, groups_of(arrays, self._bundle.state))
+
+    def _weights_after(self, step: int, groups: list[Group]) -> Iterator[tuple[str, Any]]:
+        """The next groups travel while the caller uses one."""
+        unasked, answers = deque(groups), deque[Callable[[], Answer]]()
+        for group in groups:
+            with self._using():
+                if self.steps_done != step:
+                    raise BadInput(f"The run has taken a step while the weights of step {step} were being read.")
+                while unasked and len(answers) < 2:
+                    answers.append(self._driven.begin(caller.Call((), unasked.popleft().function)))
+                results = answers.popleft()().arrays
+            for name, array in group.made_of(results):
+                yield name, self._dialect.tensor(array)
 
     def commit(self) -> int:
         """Saves the state, and returns its step once the commit is durable."""

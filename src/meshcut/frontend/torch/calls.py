@@ -86,6 +86,9 @@ class TorchDialect:
         wall.confirm(given, step, "this batch")
         return arrays | wall.scheduled(step)
 
+    def tensor(self, array: Any) -> torch.Tensor:
+        return tensor_of(array, copy=False)
+
     def arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any], title: str, step: int) -> Arguments:
         given, phase = Batches(lambda _: (args, kwargs), "arguments"), self._wall().recorded_run.after(step)
         signature = repr(map_leaves(_describe, given.first))

@@ -10,7 +10,7 @@ import queue
 import signal
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -85,7 +85,13 @@ class DrivenRun:
 
     def ask(self, request: Request) -> Answer:
         """Waits for a request's answer. If that is interrupted, the request is still carried out."""
-        replies = self._service.ask(request)
+        return self.begin(request)()
+
+    def begin(self, request: Request) -> Callable[[], Answer]:
+        """Passes on a request, and returns what waits for its answer. That may be called once, or never."""
+        return partial(self._answer, self._service.ask(request))
+
+    def _answer(self, replies: "queue.Queue[Any]") -> Answer:
         while (reply := self._await(replies)) is None:
             pass
         return self._unwrap(reply)

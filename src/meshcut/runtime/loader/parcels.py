@@ -10,13 +10,13 @@ of its copy, so the caller can compare the replicas. The caller and the workers 
 import functools
 import itertools
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import xxhash
 
-from meshcut.backends.executable import Bundle, own_name
+from meshcut.backends.executable import Bundle, Leaf, own_name
 from meshcut.errors import MeshcutError
 from meshcut.rpc import frames
 from meshcut.runtime.loader.block_files import write_block
@@ -26,6 +26,7 @@ from meshcut.sharding import Box, Sharding
 
 _ORDER_BYTES = 256
 """The room for an order, besides the name of its function."""
+_LEAVES = "leaves/"
 _MOST_LAYOUTS = 4096
 _COSTS = 2
 """A rank's figures are this many words for what the call cost, and then a hash for each result."""
@@ -45,12 +46,8 @@ class Parcel:
     def __init__(
         self, bundle: Bundle, is_stateless: bool, function: str, has_arguments: bool, ranks: tuple[int, ...]
     ) -> None:
-        executable = bundle.functions[function]
-        given = executable.inputs if is_stateless else bundle.batch_of(function)
+        given, self.results = _leaves_of(bundle, is_stateless, function)
         self.arguments = BlockLayout(given if has_arguments else (), ranks)
-        self.results = executable.outputs
-        if own_name(function) == "step" and not is_stateless:
-            self.results = bundle.results_of(function)[len(bundle.state) :]
         self.ranks = ranks
         self.holders = [_first_holders(leaf.sharding, leaf.shape, bundle.mesh.size) for leaf in self.results]
         """For each result and each rank of the mesh, the first rank that has the same block."""
@@ -86,7 +83,9 @@ class Parcels:
 
     def __init__(self, bundle_with: Callable[[str], Bundle], is_stateless: bool = False) -> None:
         def lay_out(function: str, has_arguments: bool, ranks: tuple[int, ...]) -> Parcel:
-            return Parcel(bundle_with(function), is_stateless, function, has_arguments, ranks)
+            return Parcel(
+                bundle_with("step" if leaves_in(function) else function), is_stateless, function, has_arguments, ranks
+            )
 
         self._layout = functools.lru_cache(_MOST_LAYOUTS)(lay_out)
 
@@ -109,6 +108,30 @@ class Parcels:
                         "Meshcut. If it repeats, please report it."
                     )
         return Answer(arrays, *(max(each[cost] for each in figures.values()) for cost in range(_COSTS)))
+
+
+def for_leaves(indices: Iterable[int]) -> str:
+    """Returns the name of the function that returns the leaves of the state at these places. It needs no code."""
+    return _LEAVES + ",".join(map(str, indices))
+
+
+def leaves_in(function: str) -> list[int]:
+    """Undoes `for_leaves`. Any other function has none."""
+    return list(map(int, function.removeprefix(_LEAVES).split(","))) if function.startswith(_LEAVES) else []
+
+
+def _leaves_of(bundle: Bundle, is_stateless: bool, function: str) -> tuple[Sequence[Leaf], Sequence[Leaf]]:
+    """Returns what the caller gives a function, and what it gets back."""
+    if indices := leaves_in(function):
+        state = bundle.state
+        return (), [state[index] for index in indices]
+    executable = bundle.functions[function]
+    if is_stateless:
+        return executable.inputs, executable.outputs
+    is_step = own_name(function) == "step"
+    return bundle.batch_of(function), bundle.results_of(function)[
+        len(bundle.state) :
+    ] if is_step else executable.outputs
 
 
 def order_header(order: Order) -> bytes:
@@ -140,6 +163,7 @@ def _without_padding(block: np.ndarray, box: Box) -> np.ndarray:
 def _hash(array: np.ndarray) -> int:
     """Hashes an array's elements in order. One that is not contiguous is copied only a little at a time."""
     hasher, raw = xxhash.xxh3_64(), array.view(f"V{array.itemsize}")
-    for chunk in np.nditer(raw, ["external_loop", "buffered", "zerosize_ok"], order="C"):
-        hasher.update(np.ascontiguousarray(chunk).view(np.uint8).data)
+    chunks = np.nditer(raw, ["external_loop", "buffered", "zerosize_ok"], order="C")
+    for chunk in [raw] if raw.flags.c_contiguous else chunks:
+        hasher.update(np.ascontiguousarray(chunk).reshape(-1).view(np.uint8).data)
     return hasher.intdigest()

@@ -121,8 +121,8 @@ class Caller:
         self._agents.pop(link, None)
 
     def hear_results(self, link: Any, order: Order, results: Any) -> list[Action]:
-        """Takes one machine's answer."""
-        if order != self._order or self._agents[link].generation != order.generation:
+        """Takes one machine's answer. A large one may outlast its connection, and is then sent again."""
+        if order != self._order or link not in self._agents or self._agents[link].generation != order.generation:
             return []
         self._results[self._agents[link].ranks] = results
         return self._advance()

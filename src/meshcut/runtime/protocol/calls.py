@@ -32,7 +32,10 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     call: int = 0
     """A call's number, which grows for as long as the caller lives, or 0 for a step."""
     function: str = "step"
-    """It may be an addition (backends/additions.py), which the workers then fetch unless they hold it."""
+    """It may be an addition (backends/additions.py), which the workers then fetch unless they hold it.
+
+    Or it names leaves of the state, which they return as they are (`parcels.for_leaves`).
+    """
     has_arguments: bool = True
     """If not, the machines' loaders make the step's batch."""
 
@@ -56,6 +59,15 @@ class Attending(Message, frozen=True):
 
     generation: int
     ranks: tuple[int, ...]
+
+
+class LargeResults(Message, frozen=True):
+    """Results that are too many for pieces. They follow on this connection, in the way of rpc/bulk.py."""
+
+    ranks: tuple[int, ...]
+    order: Order
+    length: int
+    key: bytes
 
 
 class Wishes(Message, frozen=True):

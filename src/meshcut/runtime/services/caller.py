@@ -12,6 +12,7 @@ import socket
 import threading
 from collections import deque
 from collections.abc import Iterable
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,8 +23,9 @@ from meshcut.runtime.config import Hello
 from meshcut.runtime.loader.parcels import Parcels
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.caller import Action, Caller, Reply, Request, SendOrder
-from meshcut.runtime.protocol.calls import Attending, Piece, Standing, Wishes
-from meshcut.runtime.services.caller_links import send_pieces
+from meshcut.runtime.protocol.calls import Attending, LargeResults, Piece, Standing, Wishes
+from meshcut.runtime.services.caller_links import receive_large, send_pieces
+from meshcut.system.threads import in_background
 
 Replies = queue.Queue[Reply | BaseException]
 """Where a request is answered. A `concurrent.futures.Future` would not do, since Ctrl-C can leave its lock held."""
@@ -45,6 +47,8 @@ class CallerService:
         self._leader: rpc.Channel | None = None
         self._waiting: deque[Replies] = deque()
         self._failure: BaseException | None = None
+        self._agents: dict[tuple[int, ...], rpc.Channel] = {}
+        """The latest connection of the agent with these ranks."""
         self._sending: dict[rpc.Channel, asyncio.Task[None]] = {}
         # A forked child would share an epoll instance, and unregister this process's sockets when it cleans up.
         self._loop = asyncio.SelectorEventLoop(selectors.PollSelector())
@@ -73,7 +77,8 @@ class CallerService:
     def _run(self, listener: socket.socket, secret: rpc.Secret) -> None:
         async def serve() -> None:
             listener.setblocking(False)
-            with contextlib.closing(rpc.Server(listener, secret, Hello | Standing | Attending | Piece, self._serve)):
+            incoming = Hello | Standing | Attending | Piece | LargeResults
+            with contextlib.closing(rpc.Server(listener, secret, incoming, self._serve)):
                 await self._closed.wait()
 
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
@@ -101,7 +106,10 @@ class CallerService:
                         channel.send(self.machine.wishes)
                     case Standing() if channel is self._leader:
                         self._perform(self.machine.hear_leader(message))
+                    case LargeResults():
+                        return await self._receive_large(channel, message)
                     case Attending():
+                        self._agents[message.ranks] = channel
                         self._perform(self.machine.hear_agent(channel, message))
                     case Piece(order, data, is_first, is_last):
                         results = bytearray() if is_first else results
@@ -114,6 +122,18 @@ class CallerService:
         finally:
             self.machine.lose_agent(channel)
             self._stop_sending(channel)
+
+    async def _receive_large(self, channel: rpc.Channel, results: LargeResults) -> None:
+        """Takes results as if they had come on their agent's own connection, which is ended if they are lost."""
+        if not (link := self._agents.get(results.ranks)):
+            return
+        try:
+            receiving = in_background(partial(receive_large, channel.detach(), results), "receive-results")
+            data = await asyncio.wrap_future(receiving)
+        except OSError:
+            link.abort()
+        else:
+            self._perform(self.machine.hear_results(link, results.order, data))
 
     def _perform(self, actions: Iterable[Action]) -> None:
         for action in () if self._failure else actions:

@@ -3,18 +3,28 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Iterable
+import socket
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future
+from functools import partial
+
+import numpy as np
 
 from meshcut import rpc
+from meshcut.rpc import bulk
 from meshcut.runtime.config import AgentSetup, Hello
 from meshcut.runtime.loader.parcels import order_header
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
-from meshcut.runtime.protocol.calls import Attending, Order, OrderArrived, Piece, Standing, Wishes
+from meshcut.runtime.protocol.calls import Attending, LargeResults, Order, OrderArrived, Piece, Standing, Wishes
 from meshcut.runtime.protocol.events import Record
 from meshcut.runtime.services.event_loop import EventLoop, connections
 from meshcut.system.processes import MemoryFile
+from meshcut.system.threads import in_background
 
 PIECE_BYTES = 1 << 19
+LARGE_BYTES = 1 << 22
+"""Results of this size get a connection of their own, which takes a few milliseconds to make."""
+PATIENCE_S = 60.0
 
 
 async def send_pieces(
@@ -34,6 +44,31 @@ async def send_pieces(
         channel.send(Piece(order, memoryview(piece), is_first, is_last=True, hashes=hashes))
 
 
+def _send_large(caller: rpc.Address, secret: rpc.Secret, results: LargeResults, file: int, start: int) -> None:
+    """Sends the end of a file, which it then closes, or raises OSError."""
+
+    def parts() -> Iterator[memoryview]:
+        buffer = memoryview(bytearray(bulk.RECORD_BYTES))
+        for offset in range(start, start + results.length, len(buffer)):
+            yield buffer[: os.preadv(file, [buffer], offset)]
+
+    with open(file, "rb", 0), contextlib.closing(rpc.connect_blocking(caller, secret, None, PATIENCE_S)) as channel:
+        channel.send(results)
+        with channel.detach() as connection:
+            connection.recv(1)  # The caller has left TLS too.
+            bulk.send(connection, results.key, parts())
+
+
+def receive_large(connection: socket.socket, results: LargeResults) -> memoryview:
+    """Returns the results that follow on a connection, which it then closes, or raises OSError."""
+    with connection:
+        connection.settimeout(PATIENCE_S)
+        connection.sendall(b"\0")
+        data = np.empty(results.length, np.uint8).data
+        bulk.Receiver(connection, results.key, results.length).read_into(data)
+        return data
+
+
 class OrderDesk:
     """An agent's end. It puts each order in the file that the workers read, and sends back what they write there."""
 
@@ -51,14 +86,27 @@ class OrderDesk:
         """Begins to take a generation's orders, on a new connection."""
         if self._serving:
             self._serving.cancel()
+        self._caller, self._ranks = caller, attending.ranks
         self._serving = self._service.spawn(self._serve(caller, attending))
 
     def send_results(self, order: Order) -> None:
         """Sends an order's results. If they are lost, the caller gives the order again, and they are sent again."""
-        if self._channel:
-            offsets = range(self._results_at, os.fstat(self.file.fd).st_size, PIECE_BYTES)
+        end = os.fstat(self.file.fd).st_size
+        if self._channel and end - self._results_at >= LARGE_BYTES:
+            results = LargeResults(self._ranks, order, end - self._results_at, bulk.new_key())
+            send = partial(_send_large, self._caller, self._secret, results, os.dup(self.file.fd), self._results_at)
+            self._sending = self._service.spawn(self._or_hang_up(self._channel, in_background(send, "send-results")))
+        elif self._channel:
+            offsets = range(self._results_at, end, PIECE_BYTES)
             parts = (os.pread(self.file.fd, PIECE_BYTES, offset) for offset in offsets)
             self._sending = self._service.spawn(send_pieces(self._channel, order, parts))
+
+    @staticmethod
+    async def _or_hang_up(channel: rpc.Channel, sending: Future[None]) -> None:
+        try:
+            await asyncio.shield(asyncio.wrap_future(sending))
+        except OSError:
+            channel.abort()
 
     async def _serve(self, caller: rpc.Address, attending: Attending) -> None:
         channels = connections(caller, self._secret, Piece)

@@ -13,7 +13,7 @@ import numpy as np
 
 from meshcut.backends.interface import Block, Device
 from meshcut.runtime.loader.block_files import read_block
-from meshcut.runtime.loader.parcels import Parcel, Parcels, read_order
+from meshcut.runtime.loader.parcels import Parcel, Parcels, leaves_in, read_order
 from meshcut.runtime.protocol.calls import Order
 from meshcut.runtime.protocol.messages import Join
 from meshcut.runtime.worker.agent_link import GenerationOver
@@ -47,7 +47,10 @@ class WorkerOrders:
         """Carries out the ordered call, writes its results for the caller, and returns the worker's peak memory."""
         device, sent_before = self._device, self._device.sent_bytes()
         with self._opened() as (file, order, parcel):
-            results = device.call(order.function, [*state, *self._arguments(file, parcel)])
+            if indices := leaves_in(order.function):
+                results = [state[index] for index in indices]
+            else:
+                results = device.call(order.function, [*state, *self._arguments(file, parcel)])
             costs = device.sent_bytes() - sent_before, processes.memory_bytes("VmHWM")
             parcel.write_results(file, self._join.rank, map(device.view, results), costs)
         return costs[1]
@@ -59,7 +62,8 @@ class WorkerOrders:
         try:
             if (order := read_order(file)).generation != self._join.lease.generation:
                 raise GenerationOver
-            self._functions.require(order.function)
+            if not leaves_in(order.function):
+                self._functions.require(order.function)
             yield file, order, self._parcels.of(order, self._join.machine_ranks)
         finally:
             os.close(file)

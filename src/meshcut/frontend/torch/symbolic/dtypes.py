@@ -34,9 +34,9 @@ def array_of(tensor: torch.Tensor) -> Array:
     return flat.view(torch.uint8).numpy().view(to_numpy(tensor.dtype)).reshape(tensor.shape)
 
 
-def tensor_of(array: Any) -> torch.Tensor:
-    """Returns a real tensor that is a copy of an array."""
-    flat = np.array(array, order="C").reshape(-1)
+def tensor_of(array: Any, copy: bool = True) -> torch.Tensor:
+    """Returns a real tensor that is a copy of an array, or else shares its memory."""
+    flat = np.array(array, order="C", copy=copy).reshape(-1)
     if not flat.size:
         return torch.empty(np.shape(array), dtype=to_torch(flat.dtype), device="cpu")
     return torch.from_numpy(flat.view(np.uint8)).view(to_torch(flat.dtype)).reshape(np.shape(array))
