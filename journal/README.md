@@ -90,6 +90,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A lean module for GPUs](gpu-module.md)
 - [Workers on GPUs, and the doctor](gpu-workers.md)
 - [The first run on a GPU](first-gpu.md)
+- [Attention kernels for GPUs](gpu-attention.md)
 - [The model's flops, and an honest utilisation](model-flops.md)
 - [Every release that is allowed, wherever it is installed](lowest-releases.md)
 

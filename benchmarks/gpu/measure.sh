@@ -1,56 +1,54 @@
 #!/bin/bash
 # usage: measure.sh EXAMPLES LOGS [PART...]
 # Measures kernels and steps on one Hopper GPU (README.md). EXAMPLES is the project's examples/, and `meshcut` is on PATH.
-# The parts are smoke, attention, peers, plain, kernel, twice, faults, experts, llama and models. With none named, all of them run.
 HERE=$(dirname "$(realpath "$0")") E=$(realpath "$1") L=$(realpath -m "$2"); shift 2
-PROMISES=$HERE/promises.sh H=hopper_attention ONE="--target h200 --mesh data=1"
-ONCE=xla_gpu_enable_dynamic_slice_fusion=false
+H=hopper_attention ONE="--target h200 --mesh data=1" DECODER="decoder_1b.py $ONE,model=1 --memory 64GB"
 export PYTHONUNBUFFERED=1 PYTHONPATH=$E:$HERE${PYTHONPATH:+:$PYTHONPATH}
 mkdir -p "$L" && cd "$HERE" || exit
 x() {
     local name=$1 began=$SECONDS; shift
     timeout -k 3 "${LIMIT:-200}" python3 "$@" > "$L/$name.log" 2>&1
     echo "== $name: exit $?, $((SECONDS - began)) s"
-    grep -E '^\||^\{"(jax|torch|meshcut|experts)"|^[A-Za-z.]*Error' "$L/$name.log" | cut -c1-"${WIDE:-280}"
+    grep -E '^\||^\{"(jax|torch|meshcut|experts)"|^[A-Za-z.]*Error|The kernel "' "$L/$name.log" | cut -c1-"${WIDE:-280}"
 }
-for part in ${@:-smoke attention peers plain kernel twice faults experts llama models}; do
+for part in ${@:-kernels step peers faults exactness prototypes experts llama models}; do
     case $part in
-    smoke)  # A kernel that hangs would hold everyone's turn, so it is tried first.
-        python3 -c "import torch, torch._inductor.compile_fx, meshcut.cli, optax" & warm=$!
-        LIMIT=70 x smoke exactness.py --length 1024 $H:remainder:centres; tail -n 6 "$L/smoke.log" | cut -c1-300
-        grep -q "both +16" "$L/smoke.log" || H=triton_attention; wait $warm ;;
-    attention)
-        x own speed.py $H "$H length=4096" "$H head=64" "$H mean='pass'" &
-        x tuned speed.py "$H mean='rounded' centres=0" "$H forward_turns=0 dq_turns=1 dkv_turns=1" \
-            "$H forward_block=64 forward_slots=4 dq_block=64 dq_slots=4 dq_registers=1 dkv_slots=2" &
-        x varied speed.py "$H head=64 length=4096" "$H shared=4 cap=30. sinks=1" "$H window=1024" &
-        x cudnn speed.py cudnn{," length=4096"," head=64"," head=64 length=4096"}{," atomics=1"} doctored &
-        x others speed.py triton_attention "triton_attention forward=(128,64,8,3) dq=(128,32,4,3) dkv=(64,64,4,2)" loop &
-        x exact exactness.py plain upcast plain32 cudnn centred doctored loop $H:{remainder,remainder:centres,pass:centres} &
-        x features exactness.py --features --length 1024 plain $H:remainder:centres &
-        [[ " $* " == *" peers "* ]] || wait ;;
+    kernels)  # The step's plans are made meanwhile.
+        for kernel in auto exact; do meshcut plan $DECODER --attention $kernel > "$L/plan_$kernel.log" 2>&1 & done
+        LIMIT=120
+        x exact kernels.py exact "exact length=4096" &
+        x cudnn kernels.py cudnn "cudnn length=4096" "cudnn window=1024" "cudnn group=4" "cudnn ranges=0 length=2048" &
+        x grouped kernels.py "exact group=4" "exact group=8 tokens=1000 length=1000 features=80" &
+        x masked kernels.py "exact window=1024" "exact ranges=2 may_have_empty_rows=True" &
+        x narrow kernels.py "exact features=64 group=8 has_sink=True" "exact ranges=0 length=2048" &
+        x latent kernels.py "exact features=192 values=128" "cudnn features=192 values=128" &
+        x wide kernels.py "exact features=256 heads=8 cap=50." "exact features=256 heads=8" &
+        x precise kernels.py "exact rounds_weights=False" "exact cap=50." loop &
+        wait; unset LIMIT ;;
+    step)
+        x step step_meshcut.py $DECODER
+        grep -q 'The kernel "cudnn"' "$L/step.log" || x step_exact step_meshcut.py $DECODER --attention exact ;;
     peers)
-        cublas=xla_gpu_enable_triton_gemm=false same=xla_gpu_exclude_nondeterministic_ops=true
-        x jax_scan step_jax.py attention=cudnn $cublas &
-        x jax_once step_jax.py attention=cudnn $cublas $ONCE &
+        cublas=xla_gpu_enable_triton_gemm=false
+        x jax_scan step_jax.py attention=cudnn $cublas xla_gpu_enable_dynamic_slice_fusion=false &
         x jax_loop step_jax.py attention=cudnn layers_as=loop $cublas &
-        x jax_own step_jax.py attention=$H layers_as=loop $cublas $same &
-        x embedding embedding.py &
         x matmuls matmuls.py &
-        x torch_eager step_torch.py &
         x torch_compiled step_torch.py --compile &
         wait ;;
-    plain) PATIENCE=100 x plain step_meshcut.py decoder_1b.py $ONE,model=1 ;;
-    kernel) PATIENCE=100 PLUG_IN=1 XDG_CACHE_HOME=$(mktemp -d) x kernel step_meshcut.py decoder_1b.py $ONE,model=1 --xla-option $ONCE --memory 64GB ;;
-    twice) PATIENCE=100 PLUG_IN=1 XDG_CACHE_HOME=$(mktemp -d) x twice step_meshcut.py decoder_1b.py $ONE,model=1 ;;
-    faults | models) timeout 270 "$PROMISES" "$E" "$L/$part" $part ;;
+    faults | models) timeout 270 "$HERE/promises.sh" "$E" "$L/$part" $part ;;
+    exactness) x exactness exactness.py plain upcast plain32 cudnn loop exact $H:remainder:centres ;;
+    prototypes)
+        x remainder speed.py $H "$H mean='pass'" "$H mean='rounded' centres=0" &
+        x others speed.py "cudnn atomics=1" doctored triton_attention &
+        wait ;;
     experts)
         for kind in meshcut pallas cudnn torch; do x experts_$kind experts.py $kind & done
-        x llama_eager llama_1b.py &
+        x embedding embedding.py &
         wait
-        PATIENCE=60 x tiles step_meshcut.py experts_job.py $ONE --memory 32GB
-        PATIENCE=60 PLUG_IN=1 XDG_CACHE_HOME=$(mktemp -d) x grouped step_meshcut.py experts_job.py $ONE --memory 32GB ;;
-    llama) x llama step_meshcut.py llama_1b.py $ONE ;;
+        x experts_step step_meshcut.py experts_job.py $ONE --memory 32GB ;;
+    llama)
+        x llama_eager llama_1b.py
+        x llama step_meshcut.py llama_1b.py $ONE ;;
     esac
     echo "-- $part: $SECONDS s"
 done

@@ -1,4 +1,6 @@
-"""Causal attention by cuDNN, with and without corrections, and by Meshcut's present loop."""
+"""Causal attention by cuDNN, with and without corrections, and by Meshcut's loop and exact kernel."""
+
+import importlib
 
 import jax
 import jax.numpy as jnp
@@ -64,28 +66,30 @@ def _doctored_backward(kept, dout):
 doctored.defvjp(_doctored_forward, _doctored_backward)
 
 
-def _loop(name, *operands, **more):
-    from meshcut.rules.attention import blockwise, operation
+def _meshcuts(module):
+    """Returns causal attention by one of Meshcut's own lowerings."""
 
-    length, width = operands[0].shape[1], operands[0].shape[-1]
-    index = jnp.arange(length, dtype=jnp.int32).reshape(1, 1, 1, -1, 1)
-    form = operation.Form(width**-0.5, ranges=1, rounds_weights=True, may_have_empty_rows=False)
-    return getattr(blockwise, name)(*operands, 0 * index, index, index.swapaxes(-1, -2), form=form, **more)
+    def call(name, *operands, **more):
+        from meshcut.rules.attention.operation import Form
+
+        length, width = operands[0].shape[1], operands[0].shape[-1]
+        index = jnp.arange(length, dtype=jnp.int32).reshape(1, 1, 1, -1, 1)
+        form = Form(width**-0.5, ranges=1, rounds_weights=True, may_have_empty_rows=False)
+        lowering = getattr(importlib.import_module(module), name)
+        return lowering(*operands, 0 * index, index, index.swapaxes(-1, -2), form=form, **more)
+
+    def forward(q, k, v):
+        results = call("forward", q[:, :, :, None], k, v)
+        return results[0][:, :, :, 0], (q[:, :, :, None], k, v, *results)
+
+    def backward(kept, dout):
+        dq, dk, dv = call("backward", *kept, dout[:, :, :, None], out_dtype=dout.dtype)
+        return dq[:, :, :, 0], dk, dv
+
+    attend = jax.custom_vjp(lambda q, k, v: forward(q, k, v)[0])
+    attend.defvjp(forward, backward)
+    return attend
 
 
-@jax.custom_vjp
-def loop(q, k, v):
-    return _loop_forward(q, k, v)[0]
-
-
-def _loop_forward(q, k, v):
-    results = _loop("forward", q[:, :, :, None], k, v)
-    return results[0][:, :, :, 0], (q[:, :, :, None], k, v, *results)
-
-
-def _loop_backward(kept, dout):
-    dq, dk, dv = _loop("backward", *kept, dout[:, :, :, None], out_dtype=dout.dtype)
-    return dq[:, :, :, 0], dk, dv
-
-
-loop.defvjp(_loop_forward, _loop_backward)
+loop = _meshcuts("meshcut.rules.attention.blockwise")
+exact = _meshcuts("meshcut.backends.accelerator.kernels.hopper_attention")

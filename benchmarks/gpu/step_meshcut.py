@@ -30,7 +30,7 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         command, env=os.environ | {"PYTHONPATH": hooks, "PROFILE_TO": str(profile)}, stdin=subprocess.DEVNULL
     )
     events, steps = [], []
-    while run.poll() is None and len(steps) < STEPS and time.time() < began + float(os.environ.get("PATIENCE", 150)):
+    while run.poll() is None and len(steps) < STEPS and time.time() < began + float(os.environ.get("PATIENCE", 190)):
         time.sleep(0.2)
         events = [json.loads(line) for line in log.read_text().split("\n")[:-1]] if log.exists() else []
         steps = [each for each in events if each["event"] == "step"]
@@ -45,7 +45,6 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         json.dumps(
             {
                 "meshcut": sys.argv[1:],
-                "plug_in": os.environ.get("PLUG_IN"),
                 "first_step_s": steps and round(steps[0]["time"] - began, 1),
                 "step_ms": [round((b["time"] - a["time"]) * 1e3) for a, b in zip(steps, steps[1:])],
                 "losses": [each["metrics"]["loss"] for each in steps[:3]],

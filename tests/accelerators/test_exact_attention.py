@@ -1,6 +1,7 @@
-"""Plain 16-bit attention keeps its accuracy and its NaNs in a plan for GPUs.
+"""Attention with a softmax in float32 keeps its accuracy and its NaNs in a plan for GPUs.
 
-The certified module calls no library's attention, so the same program, run on CPUs, shows how it rounds.
+The module calls no library's attention. So the same program, run on CPUs by the loop, shows how it rounds.
+tests/backends/test_hopper_attention.py holds the kernel to the loop.
 """
 
 import numpy as np

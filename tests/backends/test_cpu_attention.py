@@ -30,7 +30,7 @@ def band(queries, keys, lowest, highest):
 
 def textbook(form, q, k, v, dout, *extras):
     q, k, v, dout = (each.astype(np.float64) for each in (q, k, v, dout))
-    bias, mask, ranges = form.extras(extras)
+    bias, mask, ranges, _ = form.extras(extras)
     scores = (np.einsum("...shgd,...thd->...hgst", q, k) * form.scale).astype(np.float32)
     scores = scores if bias is None or form.biases_fill else scores + bias
     allowed = np.True_ if mask is None else mask

@@ -5,6 +5,7 @@ import inspect
 import re
 import subprocess
 import sys
+from dataclasses import replace
 
 import jax
 import jax.numpy as jnp
@@ -178,16 +179,17 @@ def test_the_summary_accounts_for_the_bytes_with_which_devices_agree_on_a_decisi
     assert any("agree" in each.kind for each in plan.transfers) and plan.text()
 
 
-def test_slow_attention_on_a_gpu_is_lost_time_and_the_utilisation_is_of_the_peak():
+@pytest.mark.parametrize(("kernel", "cost"), [("loop", "attention"), ("auto", "exact_attention")])
+def test_slow_attention_on_a_gpu_is_lost_time_and_the_utilisation_is_of_the_peak(kernel, cost):
     def attend(q, k, v):
         return jax.nn.dot_product_attention(q, k, v, is_causal=True)
 
     shapes = [jax.ShapeDtypeStruct((8, 8192, 32, 128), jnp.bfloat16)] * 3
     traced = trace_function(attend, shapes, mesh={"data": 8}, in_shardings=P("data"), out_shardings=P("data"))
-    variant = Variant.as_written(traced, Mesh.of({"data": 8}), TARGETS["h100"]).then(FuseAttention())
-    function = variant.candidate(None).lower()
+    variant = Variant.as_written(traced, Mesh.of({"data": 8}), replace(TARGETS["h100"], attention=kernel))
+    function = variant.then(FuseAttention()).candidate(None).lower()
     spent, flops = time_spent(function), 4 * 8192 * 8193 / 2 * 32 * 128
     assert spent.useful_s == pytest.approx(flops / 600e12, 0.01)
-    assert spent.useful_s + spent.overhead_s == pytest.approx(ACCELERATOR_WORK.attention * flops / 600e12, 0.01)
+    assert spent.useful_s + spent.overhead_s == pytest.approx(getattr(ACCELERATOR_WORK, cost) * flops / 600e12, 0.01)
     assert predicted_mfu(function) == pytest.approx(flops / 989e12 / sum(spent), 0.01)
     assert re.search(r"slow kernels.* at test_plan_report.py:\d+", why_slow(function, spent)[0])

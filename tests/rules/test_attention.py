@@ -57,7 +57,7 @@ def arrays():
 
 
 def textbook(form, extras, q, k, v, dout):
-    bias, mask, ranges = form.extras(extras)
+    bias, mask, ranges, _ = form.extras(extras)
     allowed = np.ones((1,) * 5, bool) if mask is None else mask
     for low, high, position in ranges:
         allowed = allowed & (low <= position) & (position <= high)

@@ -36,3 +36,4 @@ def test_grouped_heads_a_window_and_padding_in_bfloat16(implementation):
     assert not any(each.shape[-2:] == (LENGTH, LENGTH) for op in graph.walk() for each in op.results)
     forward, backward = (op for op in graph.walk() if op.name.startswith("attention"))
     assert str(forward.operands[1].type) == "bf16[6, 20, 2, 8]" and backward.params["form"].band == (-7, 0)
+    assert backward.params["form"].is_coarse == (implementation == "sdpa")

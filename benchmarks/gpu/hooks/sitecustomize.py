@@ -1,8 +1,4 @@
-"""With this folder on PYTHONPATH, Meshcut's processes are patched as they import two modules.
-
-PROFILE_TO=FILE: a worker appends the kernels of its fourth step, and its pool's peak.
-PLUG_IN=1: attention and experts run the kernels of plug_in.py. Use a cache of its own, since the cache's key ignores this.
-"""
+"""With this folder on PYTHONPATH and PROFILE_TO=FILE, a worker appends its fourth step's kernels and its pool's peak."""
 
 import importlib.machinery
 import json
@@ -29,23 +25,13 @@ def _profile(module):
     module.AcceleratorFunctions.call = call
 
 
-def _plug_in(module):
-    module.AcceleratorPlatform.kernels = lambda self: importlib.import_module("plug_in").KERNELS
-
-
 class _Finder:
-    patches = {
-        "meshcut.backends.accelerator.loaded": ("PROFILE_TO", _profile),
-        "meshcut.backends.accelerator.platform": ("PLUG_IN", _plug_in),
-    }
-
     def find_spec(self, name, path, target=None):
-        variable, patch = self.patches.get(name, ("", None))
-        if not os.environ.get(variable):
+        if name != "meshcut.backends.accelerator.loaded" or not os.environ.get("PROFILE_TO"):
             return None
         spec = importlib.machinery.PathFinder.find_spec(name, path)
         run = spec.loader.exec_module
-        spec.loader.exec_module = lambda module: (run(module), patch(module))
+        spec.loader.exec_module = lambda module: (run(module), _profile(module))
         return spec
 
 

@@ -5,11 +5,12 @@ The commands' flags are converted here too, so the same choices give the same pl
 
 import os
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, TypedDict
 
 from meshcut.errors import BadInput
 from meshcut.hardware.catalogue import find_target, with_workers_per_machine
-from meshcut.hardware.target import Target
+from meshcut.hardware.target import ATTENTION_KERNELS, Target
 from meshcut.support.plain_numbers import as_annotated
 from meshcut.support.units import parse_cap
 
@@ -38,6 +39,8 @@ class PlanOptions(TypedDict, total=False):
     """Whether to ignore the sharding constraints and partitioning metadata in the model's code."""
     compiler_options: Mapping[str, bool | int | float | str] | None
     """Options for XLA, as `jax.jit` takes them. They need an accelerator as the target, or a `jax.sharding.Mesh`."""
+    attention: str | None
+    """The kernel for attention on GPUs: "auto", which is the default, "cudnn", "exact" or "loop"."""
     replay: bytes | None
     """The contents of a file that `Plan.save` wrote. That plan is then used, and there is no search."""
 
@@ -83,4 +86,12 @@ def _plain(given: PlanOptions, name: str) -> Any:
 def _target(given: PlanOptions) -> Target:
     named, per_machine = given.get("target"), _plain(given, "workers_per_machine")
     target = None if named is None or named == "cpu" else find_target(named)
-    return (target or Target()) if per_machine is None else with_workers_per_machine(target, per_machine)
+    target = (target or Target()) if per_machine is None else with_workers_per_machine(target, per_machine)
+    attention = given.get("attention")
+    if attention not in (None, *ATTENTION_KERNELS):
+        raise BadInput(f'There is no attention "{attention}". Choose one of: {", ".join(ATTENTION_KERNELS)}.')
+    if attention not in (None, "auto") and target.platform != "cuda":
+        raise BadInput(
+            f"--attention {attention} chooses a kernel for GPUs. Leave it out, or add a --target such as h100."
+        )
+    return replace(target, attention=attention) if attention else target

@@ -100,6 +100,16 @@ class Constant(msgspec.Struct, frozen=True):
     """The elements in row-major order. After decoding, this refers to the encoded bundle and is not a copy."""
 
 
+class Trial(msgspec.Struct, frozen=True):
+    """A module that compares one of a GPU's kernels with plain operations (accelerator/kernels/trials.py)."""
+
+    kernel: str
+    shapes: str
+    code: bytes
+    workspace_bytes: int
+    """What the memory bound allows for cuDNN's workspace at these shapes."""
+
+
 class Executable(msgspec.Struct, frozen=True):
     """One compiled per-device function. It takes and returns a padded block for each leaf."""
 
@@ -146,6 +156,8 @@ class Executable(msgspec.Struct, frozen=True):
     """The parts of one call's time, by the schedule that XLA has compiled for a GPU (accelerator/schedule.py)."""
     groups: tuple[str, ...] = ()
     """A name for each way in which a GPU's module divides the devices into groups. Each takes an NCCL communicator."""
+    trials: tuple[Trial, ...] = ()
+    """Those of the trials of the code's kernels that no real GPU has passed yet."""
     greeting: "Executable | None" = None
     """A tiny function that connects the groups of devices that this one uses, if they talk through Gloo."""
 
@@ -251,6 +263,11 @@ class Bundle(msgspec.Struct, frozen=True):
         more += ("timeline_step_s", "replayed_step_s") if self.replayed_step_s else ()
         figures = {name: getattr(self, name) for name in (*names, *more)}
         return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
+
+    @property
+    def trials(self) -> list[Trial]:
+        """The distinct trials of all the functions."""
+        return list(dict.fromkeys(trial for executable in self.functions.values() for trial in executable.trials))
 
     @property
     def extensions(self) -> set[str]:

@@ -46,6 +46,10 @@ def backend_for(engine: str, target: Target = Target()) -> Backend:
 
 def lent_kernels(platform_name: str, devices: int) -> LentKernels | None:
     """Returns faster kernels than XLA's for this many devices of the caller's process, if there are any."""
+    if platform_name == "cuda":
+        from meshcut.backends.accelerator.kernels.chosen import InProcessGpuKernels
+
+        return InProcessGpuKernels()
     if platform_name != "cpu" or not _has_cpu_backend():
         return None
     from meshcut.backends.native.in_process import InProcessKernels
@@ -57,6 +61,15 @@ def check_devices(bundle: Bundle, workers: int) -> None:
     """Raises BadInput if the bundle is for accelerators, and this machine has no such devices for this many workers."""
     if bundle.target.accelerator:
         _driver_for(bundle).check(workers)
+
+
+def kernel_faults(bundle: Bundle) -> dict[str, str] | None:
+    """Returns what is wrong with each of a bundle's GPU kernels that fails here, or None if none could be tried."""
+    if not (bundle.trials and bundle.target.accelerator and bundle.target.accelerator.gpu):
+        return None
+    from meshcut.backends.accelerator.kernels.trials import faults_on_own_gpu
+
+    return faults_on_own_gpu(bundle.trials, bundle.target.accelerator.gpu)
 
 
 def _driver_for(bundle: Bundle) -> "Driver":

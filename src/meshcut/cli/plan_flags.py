@@ -60,6 +60,9 @@ class PlanFlags:
     xla_options: Annotated[
         list[str] | None, _flag("--xla-option", "An option for an accelerator's compiler.", metavar="NAME=VALUE")
     ] = None
+    attention: Annotated[
+        str | None, _flag("--attention", "The kernel on GPUs: auto, cudnn, exact or loop.", metavar="KERNEL")
+    ] = None
     replay: Annotated[Path | None, _flag("--plan", "Replay a plan from `meshcut plan --save`.")] = None
     init_from: Annotated[
         list[str] | None, _weights("--init-from", "Start from safetensors or Orbax weights.", "[PREFIX=]PATH|none")
@@ -133,5 +136,6 @@ class PlanFlags:
             engine=self.engine,
             ignore_constraints=self.ignore_constraints,
             compiler_options=parse_xla_options(self.xla_options),
+            attention=self.attention,
             replay=read_file(self.replay, "--plan"),
         )

@@ -10,6 +10,7 @@ from meshcut.compiler.driver import (
     is_plan_for,
     job_on_best_mesh,
 )
+from meshcut.compiler.kernel_trials import with_tried_kernels
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply
 
@@ -24,4 +25,5 @@ __all__ = [
     "compile_to_run",
     "is_plan_for",
     "job_on_best_mesh",
+    "with_tried_kernels",
 ]

@@ -184,14 +184,16 @@ def _deciding(functions: Mapping[str, PlannedFunction]) -> list[PlannedFunction]
 def _as_built(pinned: Mapping[str, str], executables: Mapping[str, Executable]) -> dict[str, str]:
     """Adds to the pinned numerics whether float16 arithmetic was fused, which depends on the processor.
 
-    For GPUs it adds which functions have their collectives pipelined, which depends on whether XLA accepted that.
-    A run that is compiled again on another machine then notices if this has changed.
+    For GPUs it adds which functions have their collectives pipelined, which depends on whether XLA accepted that,
+    and which kernels they call. A run that is compiled again on another machine then notices if this has changed.
     """
-    numerics = {key: value for key, value in pinned.items() if key not in ("f16", "pipelined")}
+    numerics = {key: value for key, value in pinned.items() if key not in ("f16", "pipelined", "gpu kernels")}
     if any(executable.fuses_f16 for name, executable in executables.items() if defines_run(name)):
         numerics["f16"] = "fused"
     if pipelined := sorted(name for name, each in executables.items() if each.overlaps and defines_run(name)):
         numerics["pipelined"] = " and ".join(pipelined)
+    if kernels := {trial.kernel for name, each in executables.items() if defines_run(name) for trial in each.trials}:
+        numerics["gpu kernels"] = " and ".join(sorted(kernels))
     return numerics
 
 

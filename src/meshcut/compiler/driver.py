@@ -10,6 +10,7 @@ A stored plan skips the search, and a cached bundle skips the backend too.
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -20,6 +21,7 @@ from meshcut.backends.registry import backend_for
 from meshcut.compiler import cache
 from meshcut.compiler.building import Builder, Built, plan_hash
 from meshcut.compiler.compiled import Compiled
+from meshcut.compiler.kernel_trials import with_tried_kernels
 from meshcut.compiler.mesh_search import MeshSearch
 from meshcut.compiler.options import Options, round_down
 from meshcut.compiler.plan_file import PlanDoesNotApply, PlanFile
@@ -54,9 +56,14 @@ def compile_job(job: Job, options: Options = Options()) -> Compiled:
 def compile_to_run(job: Job, options: Options) -> Compiled:
     """Is `compile_job` for a caller that needs only the bundle and the plan file, so a cache hit runs no pass.
 
-    It also leaves a shortcut for the resume, which will ask for the same bundle by its plan and numerics.
+    It also leaves a shortcut for the resume, which will ask for the same bundle by its plan and numerics. If this
+    machine has a GPU of the target's kind, the kernels are tried on it.
     """
-    options, mesh = _settled(options), Mesh.of(job.mesh)
+    return with_tried_kernels(partial(_compile_to_run, job), _settled(options))
+
+
+def _compile_to_run(job: Job, options: Options) -> Compiled:
+    mesh = Mesh.of(job.mesh)
     cap_bytes = options.cap_bytes(job.memory_per_device)
     with as_target(options.target.accelerator), refusing_hopeless_state(job, options):
         imported = import_job(
@@ -143,6 +150,8 @@ def _settled(options: Options) -> Options:
     if (asked := options.target.accelerator) and asked != target.accelerator:
         stored = target.accelerator.name if target.accelerator else "CPUs"
         raise PlanDoesNotApply(f"The stored plan is for {stored}, and not for this {asked.name}.")
+    if options.target.attention not in ("auto", target.attention):
+        raise PlanDoesNotApply(f"The stored plan is for --attention {target.attention}.")
     return replace(options, target=target, engine="jax" if target.accelerator else options.engine)
 
 

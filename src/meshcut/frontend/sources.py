@@ -7,6 +7,7 @@ which every layer shares.
 
 import inspect
 import os
+from dataclasses import replace
 from functools import cache, lru_cache
 from types import CodeType
 from typing import Any
@@ -23,6 +24,8 @@ _RECOMPUTED = "rematted_computation"
 BACKWARD_NAMES = new_name_stack().transform("transpose")
 RECOMPUTED_NAMES = BACKWARD_NAMES.extend(_RECOMPUTED)
 """A front end that makes a backward pass or a recomputation itself marks its equations with these name stacks."""
+FLASH_SCOPE = "meshcut_flash_attention"
+"""The scope that sets `Source.is_flash`."""
 _CALLERS = tuple(os.path.join(os.path.dirname(os.path.dirname(__file__)), name, "") for name in ("frontend", "job"))
 """The packages that call the user's code."""
 
@@ -38,11 +41,13 @@ def source_of(equation: Any, caller: Source) -> Source:
     is_transposed = any(type(each) is type(_TRANSPOSE) and each == _TRANSPOSE for each in info.name_stack.stack)
     phase = Phase.BACKWARD if is_transposed else caller.phase
     is_recomputed = caller.is_recomputed or any(each.name == _RECOMPUTED for each in info.name_stack.stack)
+    if any(each.name == FLASH_SCOPE for each in info.name_stack.stack):
+        caller = replace(caller, is_flash=True)
     if not (stack := model_frames(info.traceback) if info.traceback else ()):
         return caller.in_phase(phase, is_recomputed)
     if stack[0] not in caller.stack:  # JAX may start a nested jaxpr's tracebacks at the function that it traced.
         stack = caller.stack + stack
-    return Source(stack[-1].file, stack[-1].line, phase, stack, is_recomputed)
+    return Source(stack[-1].file, stack[-1].line, phase, stack, is_recomputed, caller.is_flash)
 
 
 @lru_cache(maxsize=1 << 14)

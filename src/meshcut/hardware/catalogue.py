@@ -24,7 +24,7 @@ EXPOSED_FRACTION = 0.3
 """Overlap is never free: collectives take cores and memory bandwidth, and some outlast the arithmetic beside them."""
 
 ACCELERATOR_WORK = WorkCosts(factorization=100, butterfly=100, comparison=2000, candidate=500, hash=1500, attention=20)
-"""Matrix units make a matmul's flop far cheaper than any other work, compared with a CPU. Fused attention takes each
+"""Matrix units make a matmul's flop far cheaper than any other work, compared with a CPU. Attention's loop takes each
 block of its scores through memory (journal/bugs/k06_cudnn_rounds_plain_attention.md)."""
 
 _PEAKS = {"v100": 125e12, "a100": 312e12, "h100": 989e12, "h200": 989e12, "b200": 2250e12}

@@ -7,7 +7,7 @@ of the compiler and is stored with every plan, because the same inputs must alwa
 import enum
 import re
 from dataclasses import astuple, dataclass, field
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from meshcut.sharding.mesh import Mesh, SubAxes, block_index, ceil_div, num_shards, prime_factors
 
@@ -17,6 +17,8 @@ GROUP_BYTES = 320 << 20
 """What NCCL is assumed to allocate on a GPU for each communicator. It is not measured."""
 RESERVED_GROUPS = 4
 """The number of communicators that a GPU's `reserved_bytes` has room for."""
+ATTENTION_KERNELS = ("auto", "cudnn", "exact", "loop")
+"""The values of `Target.attention`."""
 
 
 class WorkKind(enum.Enum):
@@ -28,6 +30,9 @@ class WorkKind(enum.Enum):
     """A flop of a matmul whose operands are both 8-bit floats."""
     ATTENTION = "attention"
     """One flop of the matmuls in fused attention, with its share of the softmax."""
+    CUDNN_ATTENTION = "cudnn_attention"
+    EXACT_ATTENTION = "exact_attention"
+    """These two take its place where a GPU has a kernel for the attention (rules/attention/choice.py)."""
     FACTORIZATION = "factorization"
     """One flop of a Cholesky, QR or similar factorization, or of a triangular solve."""
     BUTTERFLY = "butterfly"
@@ -40,11 +45,18 @@ class WorkKind(enum.Enum):
     """One evaluation of a counter-based random number generator."""
 
 
+class KernelChoice(Protocol):
+    """Work that different targets do with different kernels."""
+
+    def kind_on(self, target: "Target") -> WorkKind: ...
+
+
 class Work(NamedTuple):
     """The arithmetic that an operation does on its whole arrays, beyond reading and writing them."""
 
     amount: float = 0
     kind: WorkKind = WorkKind.FLOP
+    choice: KernelChoice | None = None
 
 
 @dataclass(frozen=True)
@@ -60,6 +72,10 @@ class WorkCosts:
     float8_flop: float = 0.5
     """It counts only on a GPU that has float8 units. Other devices widen the operands, and pay for a whole flop."""
     attention: float = 1.5
+    cudnn_attention: float = 1.7
+    """Its deterministic kernel once ran at 353 TFLOP/s, on a GPU whose matmuls count as 600 (journal/first-gpu.md)."""
+    exact_attention: float = 2.05
+    """An estimate: 11 matmuls for the 7 that are counted, at the 459 TFLOP/s of cuDNN's fastest kernel on that GPU."""
 
     def __post_init__(self) -> None:
         if not all(cost > 0 for cost in astuple(self)):
@@ -198,8 +214,14 @@ class Target:
     """The part of a transfer's time that still delays the step if arithmetic can run beside it."""
     accelerator: Accelerator | None = None
     """The kind of device, or None for CPUs. hardware.py has the ones that `--target` names."""
+    attention: str = "auto"
+    """The user's choice among a GPU's kernels for attention (docs/attention.md)."""
+    failed_kernels: tuple[str, ...] = ()
+    """The kernels that have failed their trial on the real GPUs (backends/accelerator/kernels/trials.py)."""
 
     def __post_init__(self) -> None:
+        if self.attention not in ATTENTION_KERNELS:
+            raise ValueError(f"attention must be one of {', '.join(ATTENTION_KERNELS)}")
         if not (self.devices_per_machine > 0 and self.flops_per_s > 0 and self.memory_bytes_per_s > 0):
             raise ValueError("devices_per_machine, flops_per_s and memory_bytes_per_s must be above 0")
         if not 0 < self.exposed_fraction <= 1:
@@ -228,6 +250,21 @@ class Target:
         peak = self.accelerator.peak_flops_per_s if self.accelerator else self.flops_per_s
         return peak if peak >= self.flops_per_s else None
 
+    @property
+    def is_hopper(self) -> bool:
+        """Whether the devices are GPUs of the one generation that Meshcut's own kernels are written for."""
+        return self._capability == (9, 0)
+
+    @property
+    def _capability(self) -> tuple[int, int]:
+        return self.accelerator.gpu.compute_capability if self.accelerator and self.accelerator.gpu else (0, 0)
+
+    def may_use(self, kernel: str) -> bool:
+        """Returns whether "cudnn", or one of Meshcut's own kernels for GPUs, runs on these devices."""
+        return kernel not in self.failed_kernels and (
+            self._capability >= (8, 0) if kernel == "cudnn" else self.is_hopper
+        )
+
     @staticmethod
     def for_machines(devices_per_machine: int) -> "Target":
         """Returns typical CPU machines: shared memory inside each, and one gigabit link out of it."""
@@ -235,7 +272,8 @@ class Target:
 
     def seconds(self, work: Work) -> float:
         """Returns the time that one device would take to do all of `work`."""
-        kind, gpu = work.kind, self.accelerator and self.accelerator.gpu
+        gpu = self.accelerator and self.accelerator.gpu
+        kind = work.choice.kind_on(self) if gpu and work.choice else work.kind
         if kind is WorkKind.FLOAT8_FLOP and not (gpu and gpu.has_float8):
             kind = WorkKind.FLOP
         return work.amount * getattr(self.work_costs, kind.value) / self.flops_per_s

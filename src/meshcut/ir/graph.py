@@ -140,9 +140,11 @@ class Source:
     """The calls in model code that led to the line, from the outermost to the line itself."""
     is_recomputed: bool = field(default=False, compare=False, repr=False)
     """Whether it is in the backward pass only to repeat forward code, and is no derivative."""
+    is_flash: bool = field(default=False, compare=False, repr=False)
+    """Whether it spells out part of an attention that its framework gives to a FlashAttention kernel on a GPU."""
 
     def in_phase(self, phase: Phase, is_recomputed: bool = False) -> "Source":
-        return Source(self.file, self.line, phase, self.stack, is_recomputed)
+        return Source(self.file, self.line, phase, self.stack, is_recomputed, self.is_flash)
 
     @property
     def is_backward(self) -> bool:

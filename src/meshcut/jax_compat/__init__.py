@@ -49,6 +49,7 @@ try:
         without_meshes,
     )
     from meshcut.jax_compat.pallas import (
+        load_in_layout,
         on_arrays,
         resized_pallas_call,
         with_kernel_metadata,
@@ -59,6 +60,7 @@ try:
         COMPOSITE_BODY,
         NEEDED_UNDER_A_MESH,
         accelerator_lowerings_of,
+        cudnn_attention,
         declared_sharding_rule,
         dense_ragged_dot,
         draw_poisson,

@@ -16,6 +16,14 @@ def on_arrays(function: Callable[..., Any], avals: Sequence[Any]) -> Callable[..
     return discharged
 
 
+def load_in_layout(ref: Any, layout: Any, is_shared: bool = True) -> jax.Array:
+    """Loads an array into a Mosaic GPU kernel's registers. JAX 0.10 also wants an index."""
+    from jax.experimental.pallas import mosaic_gpu
+
+    arguments: Any = (ref, ()) if jax.__version_info__ < (0, 11) else (ref,)
+    return mosaic_gpu.load(*arguments, layout=layout, optimized=is_shared)
+
+
 def written_refs(jaxpr: Jaxpr) -> set[Any]:
     """Returns those of a jaxpr's arguments that are refs to which it may write."""
     return {each.input for each in jaxpr.effects if isinstance(each, WriteEffect | AccumEffect)}

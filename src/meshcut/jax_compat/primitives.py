@@ -94,3 +94,26 @@ def declared_sharding_rule(params: Mapping[str, Any]) -> Any:
         declared = declared(*params["static_args"], abstract_mesh({}), *types)
     declared, options = declared if isinstance(declared, tuple | list) else (declared, {})
     return str_to_sdy_sharding_rule(declared, **options) if isinstance(declared, str) else declared
+
+
+def cudnn_attention(operands: list[jax.Array], scale: float, is_causal: bool, window: int | None) -> list[jax.Array]:
+    """Calls cuDNN's attention without JAX's public function, which asks a real GPU what it can do.
+
+    Given q, k and v, it returns the result and the log-sum-exp. Given also the log-sum-exp, the result and its
+    gradient, it returns the three gradients.
+    """
+    from jax._src.cudnn import fused_attention_stablehlo as cudnn
+
+    params: dict[str, Any] = {
+        "scale": scale,
+        "seed": 0,
+        "dropout_rate": 0.0,
+        "variadic_args": (False, False),
+        "mask_type": cudnn.MaskType.CAUSAL if is_causal else cudnn.MaskType.NO_MASK,
+        "layout": cudnn.AttentionLayout.BTNH.value,
+        "sliding_window_length": window,
+    }
+    arrays = *operands[:3], *[jax.numpy.zeros(0, operands[0].dtype)] * 7, *operands[3:]
+    if len(operands) == 3:
+        return list(cudnn._dot_product_attention_fwd_p.bind(*arrays, **params, is_training=True))
+    return list(cudnn._dot_product_attention_bwd_p.bind(*arrays, **params))

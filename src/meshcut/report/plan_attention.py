@@ -1,17 +1,22 @@
-"""Tells the user which attention runs more slowly than it could, why, and about what that costs."""
+"""Tells the user which kernel computes each attention, which one is slower than it could be, and why."""
+
+from collections.abc import Iterator
 
 from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.model_flops.visible_keys import PlainAttention
 from meshcut.compiler.planned_function import PlannedFunction
+from meshcut.hardware.target import Target
 from meshcut.ir import Source
 from meshcut.ir.settings import own_settings
 from meshcut.passes import FuseAttention
 from meshcut.passes.attention import LeftAlone, left_alone
+from meshcut.rules.attention.choice import Case
 from meshcut.rules.attention.operation import attention_p
 from meshcut.support.units import describe_bytes
 
 PASSES_OVER_SCORES = 12
 """About how often plain attention and its gradient read or write an array of all the scores."""
+_KERNELS = {"cudnn": "cuDNN's kernel", "exact": "the exact kernel", "loop": "the loop"}
 
 
 def attention_warnings(plan: PlannedFunction) -> list[str]:
@@ -26,7 +31,38 @@ def attention_warnings(plan: PlannedFunction) -> list[str]:
         if (source := each.scores.source) not in accounted_for:
             known = others.get(source, LeftAlone(source, _reason(each, plan), each.scores.results[0].type, 0))
             others[source] = known._replace(trips=known.trips + each.trips)
-    return list(dict.fromkeys(_not_fused(each, plan) for each in (*refused, *others.values())))
+    sentences = [_not_fused(each, plan) for each in (*refused, *others.values())]
+    sentences += [
+        f"The attention at {source} runs as a loop of plain operations, which is about ten times as slow as a kernel. "
+        f"It cannot have {_passed_over(case, plan.target)}."
+        for source, case in _cases_on_gpus(plan)
+        if case.kernel(plan.target) == "loop" != plan.target.attention
+    ]
+    return list(dict.fromkeys(sentences))
+
+
+def attention_kernels(plan: PlannedFunction) -> list[str]:
+    """Returns a line for each fused attention on GPUs, which names its kernel."""
+    lines = []
+    for source, case in _cases_on_gpus(plan):
+        kernel = case.kernel(plan.target)
+        reason = f", and not {_passed_over(case, plan.target)}" if kernel == "exact" else ""
+        lines.append(f"{source} runs {_KERNELS[kernel]}{reason}")
+    return list(dict.fromkeys(lines))
+
+
+def _cases_on_gpus(plan: PlannedFunction) -> Iterator[tuple[Source, Case]]:
+    for node, strategy in (
+        zip(plan.problem.nodes, plan.strategies, strict=True) if plan.target.platform == "cuda" else ()
+    ):
+        if isinstance(case := node.rule.work.choice, Case):
+            splits_queries = node.rule.ports[0].sharding(strategy).dims[-4]
+            yield node.source, case._replace(form=case.form._replace(band=None)) if splits_queries else case
+
+
+def _passed_over(case: Case, target: Target) -> str:
+    faster = list(_KERNELS)[: list(_KERNELS).index(case.kernel(target))]
+    return ", nor ".join(f"{_KERNELS[kernel]}, because {case.obstacle(kernel, target)}" for kernel in faster)
 
 
 def _reason(attention: PlainAttention, plan: PlannedFunction) -> str:

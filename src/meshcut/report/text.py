@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from meshcut.report import plan_summary
+from meshcut.report.plan_attention import attention_kernels
 from meshcut.report.plan_facts import PlanFacts
 from meshcut.report.plan_time import describe_seconds, why_slow
 from meshcut.runtime.history.usage import count_tokens
@@ -51,6 +52,7 @@ def summary(plan: PlanFacts) -> str:
         "Shapes (the bounds above are their worst, and the rest is about the first)": _shapes(plan),
         "Where the time goes": _bars(plan.time_spent.rows, describe_seconds),
         "Rewrites (--as-written forbids them)": [f"  {each}" for each in plan.compiled.bundle.rewrites],
+        "Attention (--attention chooses)": [f"  {each}" for each in attention_kernels(plan.compiled.main)],
         "Instead of microbatches (--microbatches 1 tries this)": [f"  {each}" for each in plan.instead_of_microbatches],
         "Memory at the peak": _bars(plan_summary.memory_by_kind(plan.compiled)),
         "Traffic by mesh axis": _bars(plan_summary.sent_by(plan.transfers, "axes")) + _beyond_the_arrays(plan),

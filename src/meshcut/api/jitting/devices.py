@@ -20,9 +20,13 @@ def target_of(device: Any) -> Target | None:
         return None
     target = target_for_device_kind(device.device_kind) or TARGETS[NEAREST[device.platform]]
     assert target.accelerator
-    if not (pool_bytes := _pool_bytes(device) // POOL_UNIT_BYTES * POOL_UNIT_BYTES):
-        return target
-    return replace(target, accelerator=replace(target.accelerator, memory_bytes=pool_bytes, reserved_bytes=0))
+    accelerator = target.accelerator
+    if accelerator.gpu and hasattr(device, "compute_capability"):  # It decides which kernels can run.
+        major, minor = map(int, device.compute_capability.split(".")[:2])
+        accelerator = replace(accelerator, gpu=replace(accelerator.gpu, compute_capability=max((major, minor), (7, 0))))
+    if pool_bytes := _pool_bytes(device) // POOL_UNIT_BYTES * POOL_UNIT_BYTES:
+        accelerator = replace(accelerator, memory_bytes=pool_bytes, reserved_bytes=0)
+    return replace(target, accelerator=accelerator)
 
 
 def _pool_bytes(device: Any) -> int:

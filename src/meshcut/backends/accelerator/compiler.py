@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import math
 import os
 import re
 import signal
@@ -26,6 +27,7 @@ from meshcut.backends.accelerator import schedule, topology
 from meshcut.backends.child_compiler import STILL_BUSY, Compiler, CompilerDied
 from meshcut.backends.host.compiler import array_bytes
 from meshcut.backends.jax.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
+from meshcut.backends.mlir import operations, shape
 from meshcut.backends.xla_options import PINNED, XlaOptions, among, overlapped_if_possible
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.hardware.target import Target
@@ -40,6 +42,8 @@ DEADLINE_VARIABLE, DEADLINE_S = "MESHCUT_XLA_SECONDS", 600
 LARGE_MODULE_BYTES = 400_000
 """For a longer module, a GPU's compiler is stopped once it has assigned the buffers. Generating the kernels would take
 as long again, changes no buffer, and is done anew by a worker. Stopping costs the start of another compiler."""
+WORKSPACE_BYTES_PER_ELEMENT = 9
+"""Four bytes for a query's gradient, two each for a key's and a value's, and one for the rows' sums."""
 
 _ENVIRONMENT = {
     "JAX_PLATFORMS": "cpu",
@@ -169,6 +173,18 @@ def device_bytes(executable: Any) -> int:
     """Returns the memory that one call of a compiled module needs on one device."""
     memory = executable.get_compiled_memory_stats()
     return int(array_bytes(memory) + memory.temp_size_in_bytes + memory.generated_code_size_in_bytes)
+
+
+def workspace_bytes(module: ir.Module) -> int:
+    """Returns the largest workspace of cuDNN's attention, which XLA takes to be empty unless it has a device.
+
+    The backward pass sums the queries' gradient in float32, and with grouped heads it makes the gradients of the keys
+    and values for every query's head.
+    """
+    calls = operations(module, "stablehlo.custom_call")
+    backward = (op for op in calls if re.match(r'"__cudnn.fmha.*Backward', str(op.attributes["call_target_name"])))
+    elements = (math.prod(map(max, *map(shape, list(op.operands)[:3]))) for op in backward)
+    return WORKSPACE_BYTES_PER_ELEMENT * max(elements, default=0)
 
 
 def prepare_for(module: bytes) -> None:

@@ -60,17 +60,33 @@ def own_memory_traffic(index: int) -> float:
 
     It is 0 if the traffic may be another process's, or if the driver does not measure it, as under MIG.
     """
-    bus, device = ctypes.create_string_buffer(32), _read("cuDeviceGet", ctypes.c_int, index)
-    _check(_driver().cuDeviceGetPCIBusId(bus, len(bus), device), "cuDeviceGetPCIBusId")
     nvml, gpu, percents = _nvml(), ctypes.c_void_p(), (ctypes.c_uint * 2)()
     count, processes = ctypes.c_uint(_MOST_PROCESSES), ctypes.create_string_buffer(_MOST_PROCESSES * _PROCESS_BYTES)
     error = (
-        nvml.nvmlDeviceGetHandleByPciBusId_v2(bus, ctypes.byref(gpu))
+        nvml.nvmlDeviceGetHandleByPciBusId_v2(_bus(index), ctypes.byref(gpu))
         or nvml.nvmlDeviceGetComputeRunningProcesses_v3(gpu, ctypes.byref(count), processes)
         or nvml.nvmlDeviceGetUtilizationRates(gpu, percents)
     )
     _, memory_percent = percents
     return 0.0 if error or count.value > 1 else memory_percent / 100
+
+
+def unused_bytes(index: int) -> int:
+    """Returns a GPU's free memory without taking any for a context, or 0 if the driver does not say, as under MIG."""
+    nvml, gpu, total_free_used = _nvml(), ctypes.c_void_p(), (ctypes.c_ulonglong * 3)()
+    error = nvml.nvmlDeviceGetHandleByPciBusId_v2(_bus(index), ctypes.byref(gpu))
+    return 0 if error or nvml.nvmlDeviceGetMemoryInfo(gpu, total_free_used) else int(total_free_used[1])
+
+
+def driver_version() -> int:
+    """Returns the newest CUDA that the driver supports, such as 13000."""
+    return _read("cuDriverGetVersion", ctypes.c_int)
+
+
+def _bus(index: int) -> Any:
+    bus, device = ctypes.create_string_buffer(32), _read("cuDeviceGet", ctypes.c_int, index)
+    _check(_driver().cuDeviceGetPCIBusId(bus, len(bus), device), "cuDeviceGetPCIBusId")
+    return bus
 
 
 def _primary_context(index: int) -> ctypes.c_void_p | None:

@@ -10,10 +10,13 @@ import numpy as np
 
 from meshcut.backends.accelerator import nans, self_test
 from meshcut.backends.accelerator.compiler import device_bytes, prepare_for
+from meshcut.backends.accelerator.kernels.trials import fault_in
 from meshcut.backends.accelerator.machine_code import Member, Module, load_modules
 from meshcut.backends.executable import Bundle
 from meshcut.backends.host.client import CpuClient, LocalDevice
 from meshcut.backends.interface import BlockIndex, Writer
+from meshcut.backends.xla_options import PINNED
+from meshcut.errors import BadInput
 from meshcut.support.units import describe_bytes
 
 logger = logging.getLogger(__name__)
@@ -35,7 +38,15 @@ class AcceleratorFunctions:
             is_full = self_test.is_full_size(bundle, platform_name)
             test, own = partial(self_test.self_test_module, platform_name, is_full), device.pjrt.local_devices()
             modules[_SELF_TEST] = Module(f"{_SELF_TEST} {is_full}".encode(), test, own, modules["step"].options)
+        trials = {f"trial {number}": each for number, each in enumerate(bundle.trials)}
+        for name, trial in trials.items():
+            modules[name] = Module(trial.code, trial.code.decode, device.pjrt.local_devices(), PINNED)
         self._executables = load_modules(modules, device.pjrt, member)
+        for name, trial in trials.items():
+            if fault := fault_in(trial, self._executables.pop(name), device):
+                raise BadInput(
+                    f"{fault}\nRun the command on a machine with such a GPU, where it plans without that kernel."
+                )
         if platform_name == "cuda":
             _report_excess(bundle, max(device_bytes(self._executables[name]) for name in bundle.functions))
 

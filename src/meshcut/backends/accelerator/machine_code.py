@@ -118,9 +118,7 @@ class _Loader:
     def compile(self, name: str) -> None:
         """Compiles a module, and loads it as every other worker will, so that a fault shows at the run's start."""
         module = self._modules[name]
-        with mlir.make_ir_context():
-            settings = compile_options(module.devices, module.options)
-            executable = self._client.compile_and_load(ir.Module.parse(module.text()), *settings)
+        executable = compile_and_load(self._client, module.text(), module.devices, module.options)
         self.keep(name, zlib.compress(self._client.serialize_executable(executable), level=1))
 
     def keep(self, name: str, code: bytes) -> None:
@@ -134,9 +132,19 @@ class _Loader:
         self.code[name] = code
 
 
+def compile_and_load(client: Any, text: str, devices: Sequence[Any], options: XlaOptions) -> Any:
+    """Returns the executable of a StableHLO module."""
+    with mlir.make_ir_context():
+        return client.compile_and_load(ir.Module.parse(text), *compile_options(devices, options))
+
+
+def library_versions() -> list[tuple[str, str]]:
+    """Returns the installed packages that make machine code."""
+    return [(name, each.version) for name in _LIBRARIES for each in metadata.distributions(name=name)]
+
+
 def _kind_of_machine(client: Any) -> object:
     """Returns what must be equal for two machines to run the same code."""
-    packages = [(name, each.version) for name in _LIBRARIES for each in metadata.distributions(name=name)]
     lines = Path("/proc/cpuinfo").read_text().splitlines() if client.platform == "cpu" else []
     features = next((line for line in lines if line.startswith(("flags", "Features"))), "")
-    return client.local_devices()[0].device_kind, client.platform_version, features, packages
+    return client.local_devices()[0].device_kind, client.platform_version, features, library_versions()

@@ -5,7 +5,6 @@ device, so one worker compiles the module again, with the executable's `xla_opti
 """
 
 import math
-import re
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from importlib import metadata
@@ -17,6 +16,7 @@ from jax.sharding import NamedSharding
 
 from meshcut.backends import lowering, mlir
 from meshcut.backends.accelerator import compiler, schedule
+from meshcut.backends.accelerator.kernels.trials import with_trials
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.memory import idle_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
@@ -32,8 +32,6 @@ ARRAY_ALIGNMENT_BYTES = 4 << 10
 """The most that a small array can lose to a GPU's alignment, or to a TPU's tile."""
 HOST_RUNTIME_BYTES = 8 << 30
 """The estimate for a worker's own process with the accelerator's runtime and compiler loaded. It is not measured."""
-WORKSPACE_BYTES_PER_ELEMENT = 9
-"""Four bytes for a query's gradient, two each for a key's and a value's, and one for the rows' sums."""
 MODULE_COPIES = 4
 """The estimate for how often a worker holds a module's text, which is large if it has constants, while it compiles."""
 
@@ -47,7 +45,9 @@ class AcceleratorPlatform:
         self.name = target.platform
 
     def kernels(self) -> Mapping[str, Callable[..., Any]]:
-        return {}
+        from meshcut.backends.accelerator.kernels.chosen import kernels_for  # Workers need none of the rules.
+
+        return kernels_for(self._target) if self.name == "cuda" else {}
 
     def detect_numerics(self) -> dict[str, str]:
         return {
@@ -71,17 +71,18 @@ class AcceleratorPlatform:
         sharding: NamedSharding | None = None,
     ) -> Lowered:
         """Returns a self-contained module, in which closed-over arrays are constants."""
-        module = lowering.to_stablehlo(lowering.trace(function, arguments, donated, sharding), self.name)
+        traced, trials = with_trials(lambda: lowering.trace(function, arguments, donated, sharding))
+        module = lowering.to_stablehlo(traced, self.name)
         lowering.keep_nested_slices_apart(module)
         if self.name == "cuda":
             schedule.note_work(module)
-        return Lowered(module)
+        return Lowered(module, trials=trials)
 
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         # MLIR is not thread-safe, so the module is read here and not in the background.
         text, call_targets = str(lowered.module), mlir.call_targets(lowered.module)
         sent_bytes, machine_sent_bytes = traffic.figures(lowered.module, function.mesh, function.target)
-        constant_bytes, workspace_bytes = _constant_bytes(lowered.module), _workspace_bytes(lowered.module)
+        constant_bytes, workspace_bytes = _constant_bytes(lowered.module), compiler.workspace_bytes(lowered.module)
         groups = traffic.groups_of(lowered.module) if self.name == "cuda" else ()
 
         def certify() -> Executable:
@@ -103,6 +104,7 @@ class AcceleratorPlatform:
                 overlaps=report.overlaps,
                 replayed=dict(report.replayed),
                 groups=groups,
+                trials=lowered.trials,
             )
 
         return in_background(certify, "mc-compile")
@@ -150,18 +152,6 @@ def _constant_bytes(module: ir.Module) -> int:
     """Returns the size of the arrays in the code, which XLA's memory analysis leaves out on GPUs."""
     constants = mlir.operations(module, "stablehlo.constant")
     return sum(mlir.size_bytes(op.result) for op in constants if not _is_splat(op))
-
-
-def _workspace_bytes(module: ir.Module) -> int:
-    """Returns the largest workspace of cuDNN's attention, which XLA takes to be empty unless it has a device.
-
-    The backward pass sums the queries' gradient in float32, and with grouped heads it makes the gradients of the keys
-    and values for every query's head.
-    """
-    calls = mlir.operations(module, "stablehlo.custom_call")
-    backward = (op for op in calls if re.match(r'"__cudnn.fmha.*Backward', str(op.attributes["call_target_name"])))
-    elements = (math.prod(map(max, *map(mlir.shape, list(op.operands)[:3]))) for op in backward)
-    return WORKSPACE_BYTES_PER_ELEMENT * max(elements, default=0)
 
 
 def _is_splat(constant: ir.Operation) -> bool:

@@ -34,4 +34,4 @@ def with_stand_ins(bundle: Bundle, functions: Mapping[str, DeviceFunction]) -> B
 
 def _with_code(executable: Executable, lowered: Lowered) -> Executable:
     code, call_targets = str(lowered.module).encode(), mlir.call_targets(lowered.module)
-    return replace(executable, code=code, call_targets=call_targets, xla_options=KEEPS_NANS)
+    return replace(executable, code=code, call_targets=call_targets, xla_options=KEEPS_NANS, trials=())

@@ -8,6 +8,7 @@ import hashlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, cast
 
 import jax
@@ -83,14 +84,15 @@ class InProcessBackend:
         convention, platform_name = self.convention, platform_of(self.mesh)
         in_shardings = self._shardings(function.inputs, convention.in_spellings, convention.input_order)
         out_shardings = self._shardings(function.outputs, convention.out_spellings, convention.output_order)
-        lent = None if function.target.accelerator else self.lent  # A stand-in runs what the accelerator would.
+        lent = self.lent if function.target.platform == platform_name else None  # Stand-ins run plain operations.
         whole = self._on_whole_arrays(function, platform_name, lent)
         options: dict[str, Any] = {"donate_argnums": tuple(convention.donated), "keep_unused": convention.keep_unused}
         if convention.commits:  # Any sharding commits the results, and so does a mesh that has devices.
             options |= {"in_shardings": in_shardings, "out_shardings": convention.structure.unflatten(out_shardings)}
         jitted, device = jax.jit(whole, **options), None if convention.commits else self.mesh.devices.item()
         with lowering.settings_for(function), jax.default_device(device):
-            lowered = jitted.lower(*convention.arguments)
+            lower = partial(jitted.lower, *convention.arguments)
+            lowered, trials = lent.with_trials(lower) if lent else (lower(), ())
         keep_apart = lowering.keep_nested_slices_apart if function.target.accelerator else lowering.keep_slices_apart
         module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
         lowering.avoid_empty_operands(module)
@@ -107,7 +109,9 @@ class InProcessBackend:
         peak_bytes = _peak(self.loaded[code].compiled, platform_name) + workspace_bytes
         if platform_name == "cpu":  # The other compilers count their kernels' scratch.
             peak_bytes += scratch.concurrent_scratch_bytes(module) + sum(scratch.kept_bytes(module).values())
-        built.set_result(Executable(code, function.inputs, function.outputs, function.donated, (), peak_bytes))
+        built.set_result(
+            Executable(code, function.inputs, function.outputs, function.donated, (), peak_bytes, trials=trials)
+        )
         return built
 
     def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
@@ -139,7 +143,7 @@ class InProcessBackend:
         # Checksums would be wasted, since only Meshcut's own workers read them. But tiled sums must avoid Gloo's bug.
         over_gloo = bool(platform_name == "cpu" and function.target.accelerator and self.mesh.is_multi_process)
         collectives = collectives_for(function.mesh, function.target, platform_name, over_gloo)
-        collectives.kernels |= lent.kernels() if lent else {}
+        collectives.kernels |= lent.kernels(function.target) if lent else {}
         on_blocks = function.trace(collectives)
         mesh = axes.stacked(function.mesh, list(self.mesh.devices.flat)).mesh
         mapped = jax.shard_map(

@@ -9,6 +9,7 @@ from meshcut import _kernels
 from meshcut.backends import mlir
 from meshcut.backends.native import attention, kernels
 from meshcut.backends.native.hlo import bf16, matmul, ordering
+from meshcut.hardware.target import Target
 
 FEWEST_MULTIPLIES = 1 << 24
 """A smaller matmul takes too little time to matter. It is left to XLA, and so keeps the bits of `jax.jit`."""
@@ -20,8 +21,11 @@ class InProcessKernels:
     def __init__(self, devices: int) -> None:
         _kernels.allow_workspaces(devices)
 
-    def kernels(self) -> Mapping[str, Callable[..., Any]]:
+    def kernels(self, target: Target) -> Mapping[str, Callable[..., Any]]:
         return attention.KERNELS
+
+    def with_trials(self, lower: Callable[[], Any]) -> tuple[Any, tuple[()]]:
+        return lower(), ()
 
     def rewrite(self, module: ir.Module) -> int:
         with module.context, ir.Location.unknown():

@@ -90,6 +90,24 @@ def _dtype_of(found: Match) -> Any:
     return inputs[0] if len(dtypes) == 1 and not is_scaled and inputs[0].name in DTYPES else np.dtype(np.float32)
 
 
+def _multiplied_types(matmul: Op) -> list[Any]:
+    """Returns the types to which a matmul's operands are rounded."""
+    is_narrowed = matmul.params["precision"] is lax.DotAlgorithmPreset.BF16_BF16_F32
+    return [np.dtype(jnp.bfloat16) if is_narrowed else operand.dtype for operand in matmul.operands]
+
+
+def _is_coarse(index: Index, found: Match) -> bool:
+    """Returns whether the code is a flash kernel on a GPU, or keeps its scores and its whole softmax in 16 bits.
+
+    Either loses as much of a saturated head's gradient as the other (journal/gpu-attention.md).
+    """
+    makers = filter(None, map(index.producer, found.extent.layouts))
+    is_narrow = all(
+        op.results[0].dtype.itemsize == 2 for op in makers if op.name in ("dot_general", "exp", "mul", "div")
+    )
+    return is_narrow or found.extent.seed.source.is_flash
+
+
 def _widens_a_sum(index: Index, found: Match) -> bool:
     """Returns whether float32 scores are made from a narrow sum, as of keys and their bias.
 
@@ -165,11 +183,12 @@ class _Writer:
             ranges.insert(0, _band(band, axes))
         matmuls = [self._found.extent.seed, *(each.matmul for each in self._found.results)]
         is_precise = any(op.params["precision"] not in _COARSE_PRECISIONS for op in matmuls)
-        types = {self._dtype, *(operand.dtype for each in results for operand in each.matmul.operands)}
+        types = {self._dtype, *(dtype for each in results for dtype in _multiplied_types(each.matmul))}
         form = masks.form._replace(
             zeroes_empty_rows=self._found.zeroes_empty_rows,
             rounds_weights=types == {np.dtype(jnp.bfloat16)},
             precision=lax.Precision.HIGHEST if is_precise else None,
+            is_coarse=_is_coarse(self._index, self._found),
         )
         return form, Extras(bias, mask, ranges).flat()
 

@@ -88,7 +88,7 @@ class Block(NamedTuple):
 
     def is_masked(self) -> Array:
         """Returns whether it is certain that no query may see any key."""
-        _, mask, ranges = self.form.extras(self.extras)
+        _, mask, ranges, _ = self.form.extras(self.extras)
         reasons = [
             ((position.max(-1, keepdims=True) < low) | (high < position.min(-1, keepdims=True))).all()
             for low, high, position in ranges
@@ -144,7 +144,7 @@ def _weighted_means(
     """
     (q, k, *_), side = whole.operands, _side(whole.operands[1])
     if _is_one_block(whole):
-        return rows_of(*whole).finished(whole.form, dtype)
+        return rows_of(*whole).finished(whole.extras, whole.form, dtype)
 
     def no_keys(queries: int, dtype: Any) -> Rows:
         statistic = jnp.zeros((*q.shape[:-4], *q.shape[-3:-1], queries), np.float32)
@@ -173,7 +173,7 @@ def _weighted_means(
                 lambda state: (state[0] + 1, swept(state[0] == 0)),
                 (jnp.int32(0), start()),
             )
-        return list(map(queries.put, results, rows.finished(whole.form, dtype), (-4, -1, -1)))
+        return list(map(queries.put, results, rows.finished(stripe.extras, whole.form, dtype), (-4, -1, -1)))
 
     return _for_spans(q.shape[-4], side, for_queries, list(no_keys(q.shape[-4], dtype)))
 

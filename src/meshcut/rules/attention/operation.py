@@ -49,11 +49,13 @@ class Extras(NamedTuple, Generic[T]):
     bias: T | None
     mask: T | None
     ranges: list[Range[T]]
+    sink: T | None = None
+    """One more score in each row, in float32. It adds to the softmax's total, and has no value to mix."""
 
     def flat(self) -> list[T]:
         """Returns them in the order in which the primitives take them."""
-        optional = [each for each in (self.bias, self.mask) if each is not None]
-        return [*optional, *(part for each in self.ranges for part in each)]
+        parts = (self.bias, self.mask, *(part for each in self.ranges for part in each), self.sink)
+        return [each for each in parts if each is not None]
 
 
 class Band(NamedTuple):
@@ -82,6 +84,11 @@ class Form(NamedTuple):
     """Whether the weights and the scores' gradients are rounded to bfloat16 for matmuls with operands of that type."""
     precision: Any = None
     """The `precision` of the matmuls in float32, as for `lax.dot_general`."""
+    cap: float = 0.0
+    """Unless it is zero, `cap * tanh(scale * q.k / cap)` takes the place of `scale * q.k`."""
+    has_sink: bool = False
+    is_coarse: bool = False
+    """Whether the code, on one GPU, is no more exact than FlashAttention, so that such a kernel may replace it."""
 
     # The rest change no result. They state what is known about the extras, for splitting and pricing the work.
     band: Band | None = None
@@ -95,7 +102,8 @@ class Form(NamedTuple):
         """Names the operands that follow the fixed ones."""
         rest = iter(operands)
         bias, mask = (next(rest) if is_present else None for is_present in (self.has_bias, self.has_mask))
-        return Extras(bias, mask, [Range(next(rest), next(rest), next(rest)) for _ in range(self.ranges)])
+        ranges = [Range(next(rest), next(rest), next(rest)) for _ in range(self.ranges)]
+        return Extras(bias, mask, ranges, next(rest) if self.has_sink else None)
 
 
 attention_p, attention_backward_p = Primitive("attention"), Primitive("attention_backward")

@@ -31,10 +31,13 @@ class Rows(NamedTuple):
         weighted = self.weighted * beside_out(ours) + other.weighted * beside_out(theirs)
         return Rows(weighted, shift, self.total * ours + other.total * theirs)
 
-    def finished(self, form: Form, dtype: np.dtype) -> list[Array]:
+    def finished(self, extras: Sequence[Array], form: Form, dtype: np.dtype) -> list[Array]:
         """Returns the results of the primitive, once all keys have contributed."""
-        total = jnp.where(self.shift == -np.inf, 1, self.total) if form.zeroes_empty_rows else self.total
-        return [(self.weighted / beside_out(total)).astype(dtype), _finite(self.shift), total]
+        rows, sink = self, form.extras(extras).sink
+        if sink is not None:
+            rows = self.merged(Rows(jnp.zeros_like(self.weighted), sink[..., 0], jnp.ones_like(self.total)))
+        total = jnp.where(rows.shift == -np.inf, 1, rows.total) if form.zeroes_empty_rows else rows.total
+        return [(rows.weighted / beside_out(total)).astype(dtype), _finite(rows.shift), total]
 
 
 def beside_out(statistic: Array) -> Array:
@@ -48,7 +51,7 @@ def _finite(shift: Array) -> Array:
 
 def allowed(extras: Sequence[Array], form: Form) -> Array | None:
     """Returns which keys each query may see, or None if there is no mask."""
-    _, mask, ranges = form.extras(extras)
+    _, mask, ranges, _ = form.extras(extras)
     masks = [(low <= position) & (position <= high) for low, high, position in ranges]
     masks += [] if mask is None else [mask]
     return reduce(jnp.logical_and, masks) if masks else None
@@ -87,6 +90,9 @@ def backward(
     of_scores = weights * (_paired(dout, v, form) - jnp.moveaxis(mean, -4, -2))
     if not form.adds_fill and (mask := allowed(extras, form)) is not None:
         of_scores = jnp.where(mask, of_scores, 0)
+    if form.cap:
+        squashed = _squashed(q, k, form)
+        of_scores *= (1 - squashed) * (1 + squashed)
     return [
         _mixed("...hgst,...thd->...shgd", of_scores, k, form) * np.float32(form.scale),
         _mixed("...hgst,...shgd->...thd", of_scores, q, form) * np.float32(form.scale),
@@ -103,7 +109,8 @@ def _exponentials(
 
 
 def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form, repeated: Array | None) -> Array:
-    scores = products.rounded(_paired(q, k, form) * np.float32(form.scale))  # So the largest, less the shift, is zero.
+    scores = _squashed(q, k, form) * np.float32(form.cap) if form.cap else _paired(q, k, form) * np.float32(form.scale)
+    scores = products.rounded(scores)  # So the largest, less the shift, is zero.
     bias, fill = form.extras(extras).bias, np.float32(form.fill)
     if bias is not None and not form.biases_fill:
         scores += bias
@@ -112,6 +119,10 @@ def _scores(q: Array, k: Array, extras: Sequence[Array], form: Form, repeated: A
     if bias is not None and form.biases_fill:
         scores += bias
     return scores if repeated is None else jnp.where(repeated, -np.inf, scores)
+
+
+def _squashed(q: Array, k: Array, form: Form) -> Array:
+    return jnp.tanh(_paired(q, k, form) * np.float32(form.scale / form.cap))
 
 
 def _paired(by_query: Array, by_key: Array, form: Form) -> Array:

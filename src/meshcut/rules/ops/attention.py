@@ -18,6 +18,7 @@ from jax.interpreters import mlir
 from meshcut.hardware.target import Work, WorkKind
 from meshcut.ir import Op
 from meshcut.rules.attention import blockwise
+from meshcut.rules.attention.choice import Case
 from meshcut.rules.attention.operation import Form, attention_backward_p, attention_p
 from meshcut.rules.context import ShardContext
 from meshcut.rules.factors import Dim, Factor, Rule, parallel
@@ -71,7 +72,8 @@ def attention(op: Op) -> Rule:
 
     scores = math.prod(q.shape[:-1]) * k.shape[-3] * form.density
     features = 3 * q.shape[-1] + 2 * v.shape[-1] if is_backward else q.shape[-1] + v.shape[-1]
-    work = Work(2 * scores * features, WorkKind.ATTENTION)
+    case = Case.of((q, k, v), op.operands[7 if is_backward else 3 :], form)
+    work = Work(2 * scores * features, WorkKind.ATTENTION, case)
     reduce_op = ReduceOp.SUM if is_backward else None
     return Rule(operands, results, reduce_op, work=work, lower=lower, keeps_operands_narrow=True)
 

@@ -1,7 +1,7 @@
 """Keeps `scaled_dot_product_attention` in one piece, as one operator forward and one backward.
 
 PyTorch would choose between a fused kernel and separate matmuls, by the dropout, the mask and the strides. Here every
-call gives the same graph, in a scope named "attention", which is the graph that `jax.grad` makes of plain attention.
+call gives the same graph, which is the graph that `jax.grad` makes of plain attention.
 """
 
 from typing import Any
@@ -10,6 +10,7 @@ import jax
 import jax.numpy as jnp
 import torch
 
+from meshcut.frontend.sources import FLASH_SCOPE
 from meshcut.frontend.torch.operators.helpers import Array, iota
 from meshcut.frontend.torch.symbolic.dtypes import widened, working
 from meshcut.frontend.torch.symbolic.registry import LIBRARY, translation
@@ -52,7 +53,13 @@ def scaled_dot_product_attention(
         q, k, v = (x.expand(*batch, *x.shape[-kept_dims:]) for x in (q, k, v))
     kept = q.new_empty(*q.shape[:-1], k.shape[-2], dtype=torch.bool).bernoulli_(1 - dropout_p) if dropout_p else None
     scale = max(q.shape[-1], 1) ** -0.5 if scale is None else scale
-    result = _Attention.apply(q, k, v, attn_mask, kept, is_causal, scale, dropout_p)
+    if not (
+        torch.backends.cuda.flash_sdp_enabled()
+        or torch.backends.cuda.mem_efficient_sdp_enabled()
+        or torch.backends.cuda.cudnn_sdp_enabled()
+    ):
+        q, k, v = (x.to(torch.promote_types(x.dtype, torch.float32)) for x in (q, k, v))  # As its `MATH` backend does.
+    result = _Attention.apply(q, k, v, attn_mask, kept, is_causal, scale, dropout_p).to(query.dtype)
     return result if rank > 2 else result[0]
 
 
@@ -109,7 +116,7 @@ def _dropped(x: Array, kept: Array | None, rate: float) -> Array:
 
 
 @translation("meshcut::attention")
-@jax.named_scope("attention")
+@jax.named_scope(FLASH_SCOPE)
 def attention(
     q: Array, k: Array, v: Array, mask: Array | None, kept: Array | None, causal: bool, scale: float, rate: float
 ) -> tuple[Array, Array]:
@@ -127,7 +134,7 @@ def attention(
 
 
 @translation("meshcut::attention_backward")
-@jax.named_scope("attention")
+@jax.named_scope(FLASH_SCOPE)
 def attention_backward(
     gradient: Array, q: Array, k: Array, v: Array, weights: Array, kept: Array | None, scale: float, rate: float
 ) -> tuple[Array, ...]:

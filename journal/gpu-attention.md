@@ -1,0 +1,65 @@
+# Attention kernels for GPUs
+
+**The problem.** Since [plain code lost cuDNN](bugs/k06_cudnn_rounds_plain_attention.md), attention on GPUs was a loop of plain operations. In the compiled modules it was half of the 18B step and three quarters of the 1B's,
+with a read by the host for every block. **No GPU could be had for this work, so every time below is an estimate.** Errors were measured on CPUs.
+
+## Which code may have cuDNN
+
+We had taken cuDNN away because FlashAttention's backward pass takes each row's mean gradient from the rounded result. But we had compared it only with code whose softmax is in float32.
+These are errors of the queries' gradient against float64, in percent, for causal bfloat16 attention on 4,096 tokens ([all of them](../benchmarks/results/gpu_attention_exactness_on_cpus.txt)). Flash's arithmetic is imitated.
+
+| Heads | Plain bfloat16 | Flash | Float32 softmax | The loop |
+|---|--:|--:|--:|--:|
+| Ordinary | 0.70 | 0.25 | 0.52 | 0.24 |
+| One key takes 99% | 26 | 13 | 0.52 | 0.24 |
+| Keys offset by 16 | 22 | 4.8 | 5.5 | 2.7 |
+| SmolLM2's worst of 270 | 9.7 | 2.6 | 1.2 | 0.71 |
+
+So a softmax in bfloat16 loses nothing by cuDNN, and PyTorch's `scaled_dot_product_attention` is such a kernel on one GPU anyway. Those two get cuDNN. The rest needs the loop's arithmetic at a kernel's speed.
+
+cuDNN gives a hidden key no weight. We allow it only masks under which every query sees a key and every key is seen, so no row is empty and no NaN is wholly hidden.
+It still differs from plain code if a row's scores sink to a fill of -1e4. Scores in bfloat16 are 64 apart there, so the code's own softmax is noise.
+A `cond` that falls back to the loop would close that gap, for a read by the host in every call and the loop's memory in every plan. We did not build it.
+
+## The exact kernel
+
+| Design | Matmuls, where 7 are counted | Why |
+|---|--:|---|
+| Store what rounding took from the result (`benchmarks/gpu/hopper_attention.py`) | 9 | It needs a second array of the result's size from the forward pass: 4 GB in the 18B step, which displaces as much recomputation as it saves. |
+| Sweep with a rough mean, and also sum the weighted keys to correct by | 10 | Worked out on paper only. Heads of 256 have no registers for a second sum, and under a cap the rounding of the leading key no longer cancels. |
+| **Sweep the keys once more for the mean** | 11 | Chosen. It is the loop's arithmetic, for every form, and needs nothing from the forward pass. So any forward kernel goes with it. |
+| Pallas's Triton backend (`triton_attention.py`) | 9 | It would serve the A100 too, but JAX is removing that backend. |
+
+The first design is the one to time first on a real GPU. It should be up to 18% faster.
+
+**What is hidden is a matter of data, not of code.** Each tile of queries gets the span of blocks that it must visit, and the run of those that need no mask. XLA computes both from the ranges' minima and maxima.
+A sequence with a NaN, or whose norms allow a score near the fill, simply gets all its blocks, and so does a tile with an empty row. The masked path then applies the fill as the code does.
+So there is no fallback and no branch, and documents need not be sorted or contiguous. The norms cost one more read of the operands.
+
+We dropped three things from the prototype:
+
+- **Its fused multiply-add before the exponential.** With scores of 2e9 the largest one, less the rounded maximum, overflows. That is [a bug that we have had](bugs/attention_with_huge_logits_is_nan.md). Subtracting first costs one instruction a score.
+- **Turns between the two warpgroups, and the forward softmax's overlap with a matmul.** The forward pass is 2 of the 11 matmuls, and these were the barriers that we could least test.
+- **Centring the keys.** The loop does not, and it is wrong under a cap or a sink.
+
+Code that keeps the weights or their gradients in float32 gets them in two bfloat16 parts, for one more matmul each. Without that, asking for float32 scores would have meant the loop.
+
+## How it was tested without a GPU
+
+- It compiles to machine code for H100s under JAX 0.10.2 and 0.11.2, and `ptxas` serialises no matmul. Under JAX 0.10.2, heads of 128 spill 44 bytes a thread, heads of 64 and of 192 none, and heads of 256 with a cap 1.5 kB.
+- JAX's interpreter runs matmuls synchronously, and cannot run this kernel under JAX 0.10.2. Under 0.11.2 it agreed with the loop on one causal case, and found that the fetching warpgroup left barriers unobserved.
+- So `tests/support/hopper.py` emulates it, with every copy and matmul as late as the hardware may make them. It checks the arithmetic and the barriers' protocol. It knows nothing of layouts, swizzles or the compiler.
+
+That leaves real risk, which is why **a run tries each kernel before it relies on it.** The trial is a StableHLO module that is lowered with the step, so whoever runs it needs none of the compiler.
+It runs in a child process, because a wrong barrier hangs and a wrong address kills the CUDA context. It also reads cuDNN's real workspace, which is the one part of the memory bound that no compiler knows without a device.
+
+## Estimates
+
+From `benchmarks/gpu_floors.py`, in seconds. Only the kernel changed between the first two columns.
+
+| Job | The loop | cuDNN | Tuned JAX |
+|---|--:|--:|--:|
+| 18B decoder, on 512 GPUs | 3.239 | 1.739 | 1.668 |
+| 1B decoder with sequences of 8,192 | 2.315 | 0.551 | 0.540 |
+
+The planner prices cuDNN at the 353 TFLOP/s that [its deterministic mode once measured](first-gpu.md). The exact kernel is priced at 11/7 of the time of cuDNN's fastest mode, which is a guess.

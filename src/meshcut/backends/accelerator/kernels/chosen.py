@@ -1,0 +1,72 @@
+"""Gives each operation the kernel that its plan counts on, and notes a trial for each use of one."""
+
+import importlib
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+from jax.extend.mlir import ir
+
+from meshcut.backends.accelerator.kernels.trials import note_use, with_trials
+from meshcut.hardware.target import Target
+from meshcut.rules.attention import blockwise
+from meshcut.rules.attention.choice import Case
+from meshcut.rules.attention.operation import Extras, Form, Range
+
+Array = jax.Array
+
+_ATTENTION_MODULES = {"cudnn": "cudnn_attention", "exact": "hopper_attention"}
+"""Each is imported only when it is needed, because Pallas takes a second."""
+_DOCUMENT = 700
+"""The length of the documents in a trial's masks. They begin in the middle of blocks."""
+
+
+def kernels_for(target: Target) -> dict[str, Callable[..., Any]]:
+    """Returns the functions that replace some primitives on the target's GPUs, by the primitives' names."""
+    return {"attention": partial(_attention, target, False), "attention_backward": partial(_attention, target, True)}
+
+
+class InProcessGpuKernels:
+    """Lends the same kernels to `meshcut.jit`."""
+
+    kernels, with_trials = staticmethod(kernels_for), staticmethod(with_trials)
+
+    def rewrite(self, module: ir.Module) -> int:
+        return 0  # A real GPU's compiler counts cuDNN's workspace itself.
+
+
+def _attention(target: Target, is_backward: bool, *operands: Array, form: Form, **params: Any) -> Any:
+    extras = operands[7 if is_backward else 3 :]
+    name, kernel = Case.of(operands[:3], extras, form).kernel(target), blockwise
+    if name != "loop":
+        kernel = importlib.import_module(f"{__package__}.{_ATTENTION_MODULES[name]}")
+        note_use(name, _attention_both_ways, (*operands[:3], *extras), kernel, form, params.get("out_dtype"))
+    return (kernel.backward if is_backward else kernel.forward)(*operands, form=form, **params)
+
+
+def _attention_both_ways(types: Sequence[Any], kernel: Any, form: Form, out_dtype: Any) -> list[Sequence[Array]]:
+    """Returns the kernel's results and the loop's on random operands. With an `out_dtype` they are the gradients."""
+    shapes = [*(each.shape for each in types[:3]), (*types[0].shape[:-1], types[2].shape[-1])]
+    q, k, v, dout = (jax.random.normal(jax.random.key(seed), each, types[0].dtype) for seed, each in enumerate(shapes))
+    q *= 1 / (form.scale * k.shape[-1] ** 0.5)
+    extras = _sample_extras(form, q.shape, k.shape[-3])
+
+    def results(by: Any) -> Any:
+        made = by.forward(q, k, v, *extras, form=form)
+        return by.backward(q, k, v, *made, dout, *extras, form=form, out_dtype=out_dtype) if out_dtype else made[:1]
+
+    return [results(kernel), results(blockwise)]
+
+
+def _sample_extras(form: Form, shape: Sequence[int], keys: int) -> list[Array]:
+    """Returns the form's own band or else a causal mask, and packed documents for any further range."""
+    queries, ones = shape[-4], (1,) * (len(shape) - 2)
+    row, position = jnp.arange(queries, dtype=np.int32).reshape(*ones, -1, 1), jnp.arange(keys, dtype=np.int32)
+    lowest, highest = form.band or (-queries, max(keys - queries, 0))
+    position, start = position.reshape(*ones, 1, -1), (row + highest).clip(0, keys - 1) // _DOCUMENT * _DOCUMENT
+    documents = Range(start, start + _DOCUMENT - 1, position)
+    ranges = [Range(row + lowest, row + highest, position), *[documents] * form.ranges][: form.ranges]
+    return Extras(None, None, ranges, jnp.ones((*ones, 1, 1), np.float32) if form.has_sink else None).flat()

@@ -1,0 +1,103 @@
+"""Which kernel a GPU runs for an attention, and what the plan says of it."""
+
+from dataclasses import replace
+
+import jax
+import jax.numpy as jnp
+import pytest
+
+from meshcut.api.plan_options import compiler_options
+from meshcut.compiler.variant import Variant
+from meshcut.errors import BadInput
+from meshcut.frontend.trace import trace_function
+from meshcut.hardware.catalogue import TARGETS
+from meshcut.passes import FuseAttention
+from meshcut.report.plan_attention import attention_kernels, attention_warnings
+from meshcut.rules.attention.choice import Case
+from meshcut.sharding import Mesh
+
+LENGTH = 256
+BEHIND = jnp.arange(LENGTH)[:, None] - jnp.arange(LENGTH)
+
+
+def textbook(mask=lambda ids: BEHIND >= 0, fill=-1e4, softmax_type=None, scores_type=None, bias=0):
+    def attend(q, k, v, ids):
+        scores = jnp.einsum("bshd,bthd->bhst", q, k, preferred_element_type=scores_type) / 8
+        scores = jnp.where(mask(ids), scores + bias * BEHIND if bias else scores, fill)
+        weights = jax.nn.softmax(scores.astype(softmax_type or scores.dtype))
+        return jnp.einsum("bhst,bthd->bshd", weights.astype(v.dtype), v)
+
+    return attend
+
+
+def library(q, k, v, ids):
+    return jax.nn.dot_product_attention(q, k, v, is_causal=True)
+
+
+def planned(attend, target="h100", dtype="bfloat16", features=64, **choices):
+    def both_ways(q, k, v, ids):
+        out, pull_back = jax.vjp(lambda *qkv: attend(*qkv, ids), q, k, v)
+        return out, pull_back(q + k)
+
+    shapes = [*[jax.ShapeDtypeStruct((2, LENGTH, 2, features), dtype)] * 3, jax.ShapeDtypeStruct((2, LENGTH), "int32")]
+    traced = trace_function(both_ways, shapes, mesh={"x": 1}, in_shardings=None, out_shardings=None)
+    variant = Variant.as_written(traced, Mesh.of({"x": 1}), replace(TARGETS[target], **choices))
+    return variant.then(FuseAttention()).candidate(None).lower()
+
+
+def cases(plan):
+    return [node.rule.work.choice for node in plan.problem.nodes if isinstance(node.rule.work.choice, Case)]
+
+
+def documents(ids):
+    return (BEHIND >= 0) & (ids[:, None, :, None] == ids[:, None, None])
+
+
+@pytest.mark.parametrize(
+    ("attend", "settings", "kernel"),
+    [
+        (textbook(), {}, "cudnn"),
+        (textbook(), {"dtype": "float16", "target": "a100"}, "cudnn"),
+        (textbook(lambda ids: (BEHIND >= 0) & (BEHIND < 9)), {}, "cudnn"),
+        (textbook(softmax_type=jnp.float32), {}, "exact"),
+        (textbook(scores_type=jnp.float32), {}, "exact"),
+        (library, {}, "exact"),
+        (textbook(lambda ids: BEHIND > 0), {}, "exact"),
+        (textbook(fill=-50), {}, "exact"),
+        (textbook(documents), {}, "exact"),
+        (textbook(), {"features": 192}, "exact"),
+        (textbook(), {"attention": "exact"}, "exact"),
+        (textbook(), {"failed_kernels": ("cudnn",)}, "exact"),
+        (library, {"attention": "cudnn"}, "cudnn"),
+        (textbook(documents), {"attention": "cudnn"}, "exact"),
+        (library, {"failed_kernels": ("exact",)}, "loop"),
+        (library, {"target": "b200"}, "loop"),
+        (textbook(), {"target": "v100"}, "loop"),
+        (textbook(), {"dtype": "float32"}, "loop"),
+        (textbook(bias=-0.5), {}, "loop"),
+        (textbook(), {"attention": "loop"}, "loop"),
+    ],
+)
+def test_the_fastest_kernel_that_is_no_less_exact_than_the_code_is_chosen(attend, settings, kernel):
+    plan = planned(attend, **settings)
+    assert [case.kernel(plan.target) for case in cases(plan)] == [kernel] * 2
+    assert bool(attention_warnings(plan)) == (kernel == "loop" and "attention" not in settings)
+
+
+def test_the_plan_says_why_a_faster_kernel_was_passed_over():
+    (line,) = attention_kernels(planned(library))
+    assert line.endswith("runs the exact kernel, and not cuDNN's kernel, because it is less exact than the code")
+    (warning,) = attention_warnings(planned(library, failed_kernels=("exact",)))
+    assert "nor the exact kernel, because it failed its trial on this kind of GPU" in warning
+
+
+def test_weights_are_rounded_only_where_the_codes_matmuls_round_them():
+    assert [case.form.rounds_weights for case in cases(planned(library))] == [True, True]
+    assert [case.form.rounds_weights for case in cases(planned(textbook(scores_type=jnp.float32)))] == [True, False]
+
+
+def test_the_option_needs_a_gpu_and_a_known_kernel():
+    assert compiler_options({"target": "h200", "attention": "exact"}).target.attention == "exact"
+    for given, advice in [({"attention": "exact"}, "--target"), ({"target": "h100", "attention": "flash"}, "cudnn")]:
+        with pytest.raises(BadInput, match=advice):
+            compiler_options(given)
