@@ -11,6 +11,7 @@ import math
 import os
 import secrets
 import time
+import zlib
 from collections import defaultdict
 from collections.abc import Callable
 from multiprocessing.connection import Connection
@@ -169,6 +170,7 @@ class LightAgent(EventLoop):
         self._fetching: asyncio.Task | None = None
         self._copies: rpc.Server | None = None
         self._kept: frozenset[int] = frozenset()
+        self._log = peers.LogShown(machine)
         self._lines: list[bytes] = []
         self._unanswered: list[float] = []
         """When each status was sent that no assignment has followed yet."""
@@ -277,10 +279,17 @@ class LightAgent(EventLoop):
 
     async def _show(self, channel: rpc.Channel) -> None:
         async for request in channel:
-            if not self.done.done():
-                channel.send(
-                    peers.Shown({rank: checksum_of(rank, request.save.step) for rank in self._kept}, self._machine)
-                )
+            if self.done.done():
+                continue
+            if isinstance(request, peers.KeepLog):
+                is_next = request.after <= self._log.length
+                files = self._log.files | {name: zlib.crc32(data) for name, data in request.files.items()}
+                length = max(request.entries, default=-1) + 1 if is_next else 0
+                self._log = peers.LogShown(self._machine, max(length, self._log.length), files)
+                channel.send(self._log)
+            else:
+                checksums = {rank: checksum_of(rank, request.save.step) for rank in self._kept}
+                channel.send(peers.Shown(checksums, self._machine))
 
     async def _heal(self, generation: int) -> None:
         while True:
