@@ -77,7 +77,7 @@ ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::Rem
   }
   attention.ranges = std::span(ranges, range_count);
   run(attention);
-  return ffi::Error::Success();
+  return unless_halted();
 }
 
 }  // namespace

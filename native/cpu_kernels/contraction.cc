@@ -5,6 +5,7 @@
 
 #include "gemm.h"
 #include "instruction_sets.h"
+#include "spare_thread.h"
 
 namespace meshcut {
 namespace {
@@ -55,7 +56,7 @@ ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, Start lhs_start, Sta
   advance(contraction.out, *out_start.typed_data(), *out);
   contraction.accumulate = accumulate;
   run(contraction);
-  return ffi::Error::Success();
+  return unless_halted();
 }
 
 ffi::Error transpose(ffi::AnyBuffer source, ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch, Axes rows,
@@ -88,13 +89,17 @@ ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<f
     advance(contraction.rhs, group.rhs, rhs);
     advance(contraction.out, group.out, *out);
   }
-  return ffi::Error::Success();
+  return unless_halted();
 }
 
 // Does nothing. Its results are its operands, in the same memory, but XLA cannot know that.
 ffi::Error fence(ffi::RemainingArgs, ffi::RemainingRets) { return ffi::Error::Success(); }
 
 }  // namespace
+
+ffi::Error unless_halted() {
+  return is_halted() ? ffi::Error(ffi::ErrorCode::kCancelled, "the step was aborted") : ffi::Error::Success();
+}
 
 std::optional<Element> element_of(ffi::DataType type) {
   switch (type) {

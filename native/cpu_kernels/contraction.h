@@ -13,6 +13,9 @@ XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutRaggedContract);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutTranspose);
 XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutFence);
 
+// Returns the outcome of a kernel whose tasks may have been cut short (spare_thread.h).
+xla::ffi::Error unless_halted();
+
 // Returns the kernels' name for one of XLA's types.
 std::optional<Element> element_of(xla::ffi::DataType type);
 

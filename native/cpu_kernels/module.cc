@@ -73,6 +73,7 @@ NB_MODULE(_kernels, module) {
   module.attr("MOST_CORES") = CPU_SETSIZE;
   module.def("share_cores", share_cores);
   module.def("spared_tasks", spared_tasks);
+  module.def("set_halted", set_halted);
 
   nb::class_<BlockPool::Usage>(module, "PoolUsage")
       .def_ro("used_bytes", &BlockPool::Usage::used_bytes)

@@ -19,6 +19,8 @@ constexpr int64_t kLingerNs = 300'000;        // How long the thread polls for t
 constexpr int64_t kArrivalNs = 300'000;       // If it has not started by then, it is moved to another core.
 constexpr int64_t kSpinNs = 400'000;          // How long the caller spins while the thread finishes a task.
 
+std::atomic<bool> halted = false;
+
 class SpareThread {
  public:
   explicit SpareThread(Cores& cores) : cores_(cores), thread_(&SpareThread::serve, this) {
@@ -47,6 +49,7 @@ class SpareThread {
   enum class End { kFirst, kLast };
 
   std::optional<Untaken> take(End end) {
+    if (end == End::kFirst && halted) untaken_ = {0, 0};  // The spare thread must not come back to these tasks.
     for (Untaken seen = untaken_; seen.begin < seen.end;) {
       const Untaken rest{seen.begin + (end == End::kFirst), seen.end - (end == End::kLast)};
       if (untaken_.compare_exchange_weak(seen, rest)) return seen;
@@ -128,8 +131,12 @@ void start_spare_thread(Cores& cores) { spare = new SpareThread(cores); }
 void run_tasks(const Tasks& tasks) {
   // A contraction too small to call the thread can still use it if it lingers.
   if (spare && tasks.count * tasks.multiplies_each >= kMinMultiplies / 4) return spare->run(tasks);
-  for (int64_t task = 0; task < tasks.count; ++task) tasks.run(tasks.callers_state, task, task + 1);
+  for (int64_t task = 0; task < tasks.count && !halted; ++task) tasks.run(tasks.callers_state, task, task + 1);
 }
+
+void set_halted(bool value) { halted = value; }
+
+bool is_halted() { return halted; }
 
 int64_t spared_tasks() { return spare ? spare->tasks_done() : 0; }
 

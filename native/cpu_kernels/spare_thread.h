@@ -25,6 +25,11 @@ void start_spare_thread(Cores& cores);
 // Only one call may be in progress at a time.
 void run_tasks(const Tasks& tasks);
 
+// While the kernels are halted, run_tasks() begins no task, so that an aborted step ends at once. A kernel must then
+// report an error if is_halted() after its last task. Only the thread that calls XLA may end the halt, between calls.
+void set_halted(bool halted);
+bool is_halted();
+
 // Returns how many tasks the spare thread has run.
 int64_t spared_tasks();
 

@@ -88,9 +88,10 @@ void CollectiveQueue::next_invocation() {
   header_.sequence = 0;
 }
 
-void CollectiveQueue::join(int64_t deadline_ns) {
+bool CollectiveQueue::join(int64_t deadline_ns) {
   const std::unique_lock lock = lock_until(running_, deadline_ns);
   if (lock && !pending_.empty()) withdraw_buffers();
+  return lock.owns_lock();
 }
 
 void CollectiveQueue::begin_span() {

@@ -58,7 +58,8 @@ class CollectiveQueue {
   // Starts numbering the collectives of the next call of a function.
   void next_invocation();
   // Waits until the queue has stopped using its buffers, or until the deadline. The abort flag must have been raised.
-  void join(int64_t deadline_ns);
+  // Returns false if it has not by the deadline.
+  bool join(int64_t deadline_ns);
 
   Progress progress() const;
   const Channels& channels() const { return channels_; }

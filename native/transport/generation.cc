@@ -113,9 +113,9 @@ bool Generation::finish(Buffers buffers) {
   return true;
 }
 
-void Generation::abort(Fault fault) {
+bool Generation::abort(Fault fault) {
   abort_flag_.raise(std::move(fault));
-  stop(now_ns() + kAbortPatienceNs);
+  return join(now_ns() + kAbortPatienceNs);
 }
 
 Progress Generation::progress() const {
@@ -136,12 +136,16 @@ const MessagePlan* Generation::find(Call call, Buffers buffers) {
 }
 
 // Waits for both queues to stop, once the abort flag is raised. It returns false, for the callers' convenience.
-bool Generation::stop(int64_t deadline_ns) {
-  foreground_.join(deadline_ns);
-  background_.join(deadline_ns);
+bool Generation::stop() {
+  join(kNever);
+  return false;
+}
+
+bool Generation::join(int64_t deadline_ns) {
+  const bool has_foreground = foreground_.join(deadline_ns), has_background = background_.join(deadline_ns);
   const std::unique_lock lock = lock_until(mutex_, deadline_ns);
   changed_.notify_all();
-  return false;
+  return has_foreground && has_background && lock.owns_lock();
 }
 
 void Generation::run_background() {

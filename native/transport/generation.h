@@ -51,7 +51,8 @@ class Generation {
   // Ends the generation with this fault, unless it has one already. Any thread may call it, and nothing is sent once it
   // has returned. But it gives up waiting for a thread that is frozen inside a collective, so that the worker can still
   // report its abort. If that thread ever wakes, it stops after the few sends that it was about to make.
-  void abort(Fault fault);
+  // Returns whether all have stopped, so that the buffers of every collective may be freed.
+  bool abort(Fault fault);
   std::optional<Fault> fault() const { return abort_flag_.fault(); }
   Progress progress() const;
   // Returns the id of the background queue's thread if that has collectives to run, and otherwise zero.
@@ -66,7 +67,8 @@ class Generation {
   };
 
   const MessagePlan* find(Call call, Buffers buffers);
-  bool stop(int64_t deadline_ns = kNever);
+  bool stop();
+  bool join(int64_t deadline_ns);
   void run_background();
 
   const GenerationOptions options_;

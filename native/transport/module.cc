@@ -131,7 +131,7 @@ void bind_generation(nb::module_& module) {
                                      to_channels(connections, true, rank, zero_copy), status.status)};
   };
   auto abort = [](GenerationHandle& self, std::string kind, std::string reason, std::optional<int> suspect) {
-    self.generation->abort({kind, reason, suspect});
+    return self.generation->abort({kind, reason, suspect});
   };
   auto transfer = [](GenerationHandle& self, uint64_t key, uint32_t site, const std::vector<Block>& blocks) {
     std::vector<Bytes> buffers;

@@ -13,7 +13,7 @@ from meshcut.backends.native import determinism
 from meshcut.backends.native.backend import CpuBackend
 from meshcut.backends.native.runner import Runner
 from meshcut.backends.native.transport.transport import Aborted
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh, Sharding, Transfer
 from tests.support import one_device
@@ -99,3 +99,16 @@ def test_a_program_with_over_a_thousand_kernels_loads():
     executable = one_device.compile_local(lambda *arrays: [jnp.sin(array) for array in arrays], arguments)
     bundle = one_device.bundle_of(call=executable)
     assert measure(bundle, calls=1)["call"]["growth_bytes"] <= bundle.peak_bytes
+
+
+@pytest.mark.parametrize("size", [8, 512], ids=["one task", "many"])
+def test_a_halted_kernel_raises_rather_than_return_what_it_has_not_computed(size):
+    square = np.ones((size, size), np.float32)
+    executable = one_device.compile_local(lambda x: [x @ x], [square])
+    _kernels.set_halted(True)
+    try:
+        with pytest.raises(MeshcutError, match="the step was aborted"):
+            one_device.run(executable, [square])
+    finally:
+        _kernels.set_halted(False)
+    assert (one_device.run(executable, [square])[0] == size).all()

@@ -12,7 +12,7 @@ import xxhash
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from meshcut.backends.executable import Bucket, Move
-from meshcut.backends.native.transport import connect
+from meshcut.backends.native.transport import kept
 from meshcut.rpc.gate import KEY_BYTES, link_keys
 from meshcut.sharding import Sharding, Transfer
 from tests.backends.transport.test_faults import PAIR, PROMISE_S, add_ones, fault_of, summing
@@ -55,6 +55,8 @@ class DamagingLink:
                     self._position += len(data)
                     self.rewrite(data)
                 target.sendall(data)
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)  # As on a real link, the other end learns of the close.
 
 
 @contextlib.contextmanager
@@ -133,12 +135,12 @@ def test_a_message_is_refused_if_it_was_altered_together_with_its_checksum():
 def test_trailers_are_chained_gmacs_under_a_key_of_their_own_connection_and_direction(monkeypatch):
     bucket, block, keys, seen = gathering(2), np.ones(2, np.int32), [], bytearray()
 
-    def noting_keys(*arguments, is_dialer):
-        made = link_keys(*arguments, is_dialer)
+    def noting_keys(secret, challenges, is_dialer):
+        made = link_keys(secret, challenges, is_dialer)
         keys.extend([made[:KEY_BYTES], made[KEY_BYTES:]] * is_dialer)
         return made
 
-    monkeypatch.setattr(connect, "link_keys", noting_keys)
+    monkeypatch.setattr(kept, "link_keys", noting_keys)
     with over_a_damaging_link(bucket) as (ranks, link):
         ranks.connect()
         ranks.connect()

@@ -95,10 +95,11 @@ class CpuDevice:
         self._planned_rank = None
 
     def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
+        _kernels.set_halted(False)
         if rank != self._planned_rank:
             self.transport.load(self._bundle, rank)
             self._runner.rank = self._planned_rank = rank
-        peers = [msgspec.msgpack.decode(endpoint, type=WorkerAddress) for endpoint in endpoints]
+        peers = list(map(msgspec.msgpack.Decoder(WorkerAddress).decode, endpoints))
         timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
         self._failed_connects += 1
         self.transport.connect(run, generation, peers, timeout_s, self._link_silence_s)
@@ -156,7 +157,8 @@ class CpuDevice:
         self.transport.lease_until(until)
 
     def halt(self, generation: int, reason: str) -> None:
-        self.transport.abort(reason, generation=generation)
+        if self.transport.abort(reason, generation=generation):  # A kernel's error makes XLA free every array.
+            _kernels.set_halted(True)
 
     def fault(self, generation: int) -> DeviceFault | None:
         found = self.transport.fault() if generation == self.transport.generation else None

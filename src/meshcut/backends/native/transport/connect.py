@@ -1,7 +1,8 @@
 """Makes and authenticates one generation's connections between workers.
 
-Of two peers the higher rank dials, over TCP or, inside a machine, over a Unix socket. They then prove that they know
-the job's secret by challenge and response:
+Two workers on different machines go on with their last generation's connection, if both still have it (kept.py).
+Otherwise, of two peers the higher rank dials, over TCP or, inside a machine, over a Unix socket. They then prove that
+they know the job's secret by challenge and response:
 
     listener -> dialer    a fresh random challenge
     dialer -> listener    a greeting that holds the dialer's own challenge, and an HMAC
@@ -9,7 +10,7 @@ the job's secret by challenge and response:
 
 Each HMAC covers the other side's challenge, so a recording cannot be replayed. The listener reads one fixed-size
 greeting and nothing else, and a stranger learns nothing but the challenge. The TLS of `meshcut.rpc` is not used here,
-because a worker makes up to a thousand connections in each recovery and its memory is bounded (journal/handshake.md).
+because a worker makes up to a thousand connections at its start and its memory is bounded (journal/handshake.md).
 """
 
 import asyncio
@@ -21,19 +22,21 @@ import socket
 import struct
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import BinaryIO, NamedTuple
 
 import msgspec
 
+from meshcut.backends.native.transport.kept import Session, discard, exchange_markers
 from meshcut.rpc.address import Address
-from meshcut.rpc.gate import link_keys
 from meshcut.rpc.links import Link, ProbeLink
 from meshcut.rpc.tcp import listen_on_first, readable
 from meshcut.system.descriptors import memory_file
 
 CHALLENGE_BYTES = SIGNATURE_BYTES = 32
 GREETING = struct.Struct("<QQQii?Q32s")
+SENDER = struct.Struct("<QQQii?")
+"""The start of a greeting, which is all that a marker covers."""
 GREETING_TIMEOUT_S = 5.0
 MAX_STRANGERS = 256
 """How many more connections than a worker needs may wait to prove the secret. One more makes the oldest be dropped."""
@@ -91,7 +94,14 @@ class Connection:
     budget_bytes: int
     socket: socket.socket
     memory: BinaryIO | None
+    session: Session = field(repr=False)
     keys: bytes = field(repr=False)
+
+    def close(self) -> None:
+        """Closes the socket and the file."""
+        self.socket.close()
+        if self.memory:
+            self.memory.close()
 
 
 class Listener:
@@ -133,6 +143,11 @@ class ConnectingLinks:
             before = self.by_channel.get(channel)
             self.by_channel[channel] = Link(channel.peer, sock, before.heard_at if before else self._began_at)
 
+    def forget(self, channel: ChannelId, sock: socket.socket) -> None:
+        """Stops watching a socket that has failed, unless another has taken its place."""
+        if self.by_channel[channel].socket is sock:
+            del self.by_channel[channel]
+
     def __iter__(self) -> Iterator[Link]:
         yield from self.by_channel.values()
         if time.monotonic() - self._began_at < PROBE_AFTER_S:
@@ -147,13 +162,14 @@ class ConnectingLinks:
     def close(self) -> None:
         """Closes the probes."""
         for probe in self._probes.values():
-            probe.socket.close()
+            probe.close()
 
 
 class Dialer:
     """Makes the connection of each channel in `budgets`, which gives the bytes that its buffers may use.
 
-    `close` closes all that it has connected, so the caller must make its own duplicates of the descriptors.
+    `kept` has an earlier generation's connections to the same processes. The dialer takes those over, and the caller
+    takes over `connections`, even if they are not complete.
     """
 
     def __init__(
@@ -164,10 +180,11 @@ class Dialer:
         rank: int,
         budgets: Mapping[ChannelId, int],
         peers: Sequence[WorkerAddress],
+        kept: Mapping[ChannelId, Connection],
     ):
         self._listener, self._secret, self._identity, self._rank = listener, secret, identity, rank
-        self._budgets, self._peers = budgets, peers
-        self._connections: dict[ChannelId, Connection] = {}
+        self._budgets, self._peers, self._kept = budgets, peers, dict(kept)
+        self.connections: dict[ChannelId, Connection] = {}
         self._complete = asyncio.Event()
         self._unauthenticated: dict[asyncio.Task[None], socket.socket] = {}
         self.last_errors: dict[int, str] = {}
@@ -177,12 +194,12 @@ class Dialer:
     @property
     def missing(self) -> list[int]:
         """The ranks to which some connection has yet to be made."""
-        return sorted({channel.peer for channel in self._budgets if channel not in self._connections})
+        return sorted({channel.peer for channel in self._budgets if channel not in self.connections})
 
-    async def connect(self) -> list[Connection]:
+    async def connect(self) -> None:
         """Dials the lower ranks and answers the higher ones, and retries until every channel is connected."""
         tasks = [self._accept(self._listener.remote), self._accept(self._listener.local)]
-        tasks += [self._dial(channel) for channel in self._budgets if channel.peer < self._rank]
+        tasks += [self._reach(each) for each in self._budgets if each.peer < self._rank or each in self._kept]
         running = [asyncio.create_task(task) for task in tasks]
         try:
             if self._budgets:
@@ -191,17 +208,38 @@ class Dialer:
             for task in running:
                 task.cancel()
             await asyncio.gather(*running, *map(self._drop, list(self._unauthenticated)), return_exceptions=True)
-        return list(self._connections.values())
 
     def close(self) -> None:
-        """Closes this object's sockets and files."""
+        """Closes the probes, and discards the kept connections that have not been answered."""
         self.links.close()
-        for connection in self._connections.values():
-            _close(connection)
+        for connection in self._kept.values():
+            discard(connection.socket)
+
+    async def _reach(self, channel: ChannelId) -> None:
+        if channel in self._kept:
+            await self._resume(channel, self._kept[channel])
+        if channel.peer < self._rank:
+            await self._dial(channel)
+
+    async def _resume(self, channel: ChannelId, kept: Connection) -> None:
+        """Goes on with a kept connection, unless the peer has given that up."""
+        ours = SENDER.pack(*self._identity, self._rank, channel.peer, channel.background)
+        theirs = SENDER.pack(*self._identity, channel.peer, self._rank, channel.background)
+        self.links.watch(channel, kept.socket)
+        try:
+            await exchange_markers(kept.socket, kept.session.marker(ours), kept.session.marker(theirs))
+        except OSError:
+            self.links.forget(channel, kept.socket)
+            return
+        if channel not in self.connections:
+            keys = kept.session.keys(min(ours, theirs))
+            self._add(
+                replace(self._kept.pop(channel), peer=channel.peer, budget_bytes=self._budgets[channel], keys=keys)
+            )
 
     async def _dial(self, channel: ChannelId) -> None:
         delay_s = REDIAL_S
-        while channel not in self._connections:
+        while channel not in self.connections:
             try:
                 with contextlib.ExitStack() as cleanup:
                     family, place = self._place(self._peers[channel.peer])
@@ -231,8 +269,8 @@ class Dialer:
         if ChannelId(theirs.sender, theirs.background) != channel:
             raise ConnectionError(f"rank {theirs.sender} answered")
         memory = await _receive_memory(sock) if sock.family == socket.AF_UNIX else None
-        keys = link_keys(self._secret, ours.challenge + challenge, is_dialer=True)
-        return Connection(*channel, min(ours.budget_bytes, theirs.budget_bytes), sock, memory, keys)
+        session = Session(self._secret, ours.challenge + challenge, is_dialer=True)
+        return Connection(*channel, min(ours.budget_bytes, theirs.budget_bytes), sock, memory, session, session.keys())
 
     async def _accept(self, listening: socket.socket) -> None:
         while True:
@@ -268,7 +306,7 @@ class Dialer:
             async with asyncio.timeout(GREETING_TIMEOUT_S):
                 theirs = await self._read_greeting(sock, b"dial", challenge)
             channel = ChannelId(theirs.sender, theirs.background)
-            if channel not in self._budgets or channel in self._connections:
+            if channel not in self._budgets or channel in self.connections:
                 return
             budget_bytes = min(self._budgets[channel], theirs.budget_bytes)
             sock.sendall(self._signed(b"answer", theirs.challenge, self._greeting(channel)), socket.MSG_NOSIGNAL)
@@ -278,13 +316,13 @@ class Dialer:
                 memory.truncate(budget_bytes)
                 socket.send_fds(sock, [b"m"], [memory.fileno()])
             self.links.watch(channel, sock)
-            keys = link_keys(self._secret, theirs.challenge + challenge, is_dialer=False)
-            self._add(Connection(*channel, budget_bytes, sock, memory, keys))
+            session = Session(self._secret, theirs.challenge + challenge, is_dialer=False)
+            self._add(Connection(*channel, budget_bytes, sock, memory, session, session.keys()))
             cleanup.pop_all()
 
     def _add(self, connection: Connection) -> None:
-        self._connections[ChannelId(connection.peer, connection.background)] = connection
-        if len(self._connections) == len(self._budgets):
+        self.connections[ChannelId(connection.peer, connection.background)] = connection
+        if len(self.connections) == len(self._budgets):
             self._complete.set()
 
     def _greeting(self, channel: ChannelId) -> Greeting:
@@ -323,12 +361,6 @@ def _user_of(sock: socket.socket) -> int:
 
 def _family(host: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in host else socket.AF_INET
-
-
-def _close(connection: Connection) -> None:
-    connection.socket.close()
-    if connection.memory:
-        connection.memory.close()
 
 
 async def _read(sock: socket.socket, size: int) -> bytes:

@@ -22,6 +22,7 @@ from meshcut import _transport
 from meshcut.backends.checksum import install_checksums
 from meshcut.backends.executable import Bucket, Bundle
 from meshcut.backends.native.transport.connect import ChannelId, Connection, Dialer, Identity, Listener, WorkerAddress
+from meshcut.backends.native.transport.kept import discard, is_sound
 from meshcut.backends.native.transport.message_plan import bucket_key, channel_bytes, message_plan, scratch_bytes
 from meshcut.errors import MeshcutError
 from meshcut.hardware.target import Target
@@ -136,7 +137,10 @@ class Transport:
         self._lock = threading.Lock()
         self._generation_number = -1
         self._generation: _transport.Generation | None = None
+        self._kept: dict[tuple[WorkerAddress, bool], Connection] = {}
+        """The connections to other machines that the next generation may go on with, by peer and `background`."""
         self._links: list[Link] = []
+        self._windows = SendWindows(lambda: (link.socket for link in self._links), Share())
         self._monitor: LinkMonitor | None = None
         self._connecting: LinkAges | None = None
         self._dial_wakeups = 0
@@ -176,15 +180,17 @@ class Transport:
         timeout_s: float = 30.0,
         silence_s: float = float("inf"),
     ) -> None:
-        """Closes the last generation, and connects to the ranks that the plan needs. It may raise `Aborted`.
+        """Ends the last generation, and connects to the ranks that the plan needs. It may raise `Aborted`.
 
         It gives up after `timeout_s`, which is for peers that are slow, or as soon as a link to another machine has
         been silent for `silence_s`.
         """
         plan = self._loaded()
+        suspect = fault.suspect if (fault := self.fault()) else None
         self._disconnect()
         identity = Identity(_hash(run), _hash(plan.hash), generation)
-        self._join(identity, peers, plan.budget_bytes, timeout_s, silence_s)
+        kept = self._take_kept(plan.budget_bytes, peers, suspect)
+        self._join(identity, peers, plan.budget_bytes, kept, timeout_s, silence_s)
 
     def widen(self, bundle: Bundle, name: str, silence_s: float) -> None:
         """Goes on in the same generation with a bundle that has gained a function. All ranks must call this together.
@@ -195,21 +201,22 @@ class Transport:
         self.load(bundle, before.rank)
         self._stop_watching()
         identity = identity._replace(plan=_hash(f"{identity.plan} {name}"))
-        self._join(identity, peers, before.budget_bytes | self._loaded().budget_bytes, math.inf, silence_s)
+        self._join(identity, peers, before.budget_bytes | self._loaded().budget_bytes, {}, math.inf, silence_s)
 
     def _join(
         self,
         identity: Identity,
         peers: Sequence[WorkerAddress],
         budget_bytes: dict[ChannelId, int],
+        kept: dict[ChannelId, Connection],
         timeout_s: float,
         silence_s: float,
     ) -> None:
         plan, generation, self._joined = self._loaded(), identity.generation, (identity, peers)
-        dialer = Dialer(self._listener, self._secret, identity, plan.rank, budget_bytes, peers)
+        dialer = Dialer(self._listener, self._secret, identity, plan.rank, budget_bytes, peers, kept)
         try:
-            dialed = asyncio.run(self._dial(dialer, generation, timeout_s, silence_s))
-            connections = [each for each in dialed if ChannelId(each.peer, each.background) in plan.budget_bytes]
+            asyncio.run(self._dial(dialer, generation, timeout_s, silence_s))
+            connections = [each for channel, each in dialer.connections.items() if channel in plan.budget_bytes]
             with self._lock:
                 if generation > self._aborted_through:
                     self._generation = self._start_generation(plan, identity, connections)
@@ -217,6 +224,7 @@ class Transport:
         finally:
             self._connecting = None
             dialer.close()
+            self._keep(dialer.connections.values(), peers)
         self.raise_if_failed()
 
     def next_invocation(self) -> None:
@@ -224,26 +232,28 @@ class Transport:
         if generation := self._generation:
             generation.next_invocation()
 
-    def abort(self, reason: str, suspect: int | None = None, generation: int | None = None) -> None:
+    def abort(self, reason: str, suspect: int | None = None, generation: int | None = None) -> bool:
         """Ends every generation up to `generation`, even one that has yet to connect. The default is the current one.
 
         Once this returns, nothing more is sent. Connections stay open until the next `connect`, so that a closed
-        one always means that its worker is gone.
+        one always means that its worker is gone. The result is that of `fail`.
         """
-        self.fail(TransportFault("aborted", reason, suspect), generation)
+        return self.fail(TransportFault("aborted", reason, suspect), generation)
 
-    def fail(self, fault: TransportFault, generation: int | None) -> None:
-        """Ends every generation up to this one with `fault`, whether it is running or still connecting."""
+    def fail(self, fault: TransportFault, generation: int | None) -> bool:
+        """Ends every generation up to this one with `fault`, whether it is running or still connecting.
+
+        It returns whether the current one has ended, and no thread uses the arrays of its collectives any more.
+        """
         with self._lock:
             through = self._generation_number if generation is None else generation
             if through > self._aborted_through:
                 self._aborted_through, self._abort = through, fault
             if through < self._generation_number:
-                return
+                return False
             if self._stop_dialing:
                 self._stop_dialing()
-            if self._generation is not None:
-                self._generation.abort(*fault)
+            return self._generation is None or bool(self._generation.abort(*fault))
 
     def lease_until(self, deadline_s: float) -> None:
         """Makes collectives abort instead of sending after this `time.monotonic()`. At first there is no deadline."""
@@ -328,6 +338,7 @@ class Transport:
     def close(self) -> None:
         """Aborts the current generation, closes its connections and stops listening."""
         self._disconnect()
+        self._keep((), ())
         self._listener.close()
 
     def _loaded(self) -> _LoadedPlan:
@@ -347,9 +358,35 @@ class Transport:
             self._monitor = None
             monitor.stop()
         while self._links:
-            self._links.pop().close()
+            self._links.pop().release()
 
-    async def _dial(self, dialer: Dialer, generation: int, timeout_s: float, silence_s: float) -> list[Connection]:
+    def _keep(self, connections: Iterable[Connection], peers: Sequence[WorkerAddress]) -> None:
+        """Keeps the connections between machines, in place of any others. The generation has its own duplicates."""
+        while self._kept:
+            self._kept.popitem()[1].close()
+        for connection in connections:
+            if connection.memory:
+                connection.close()
+            else:
+                self._kept[peers[connection.peer], connection.background] = connection
+
+    def _take_kept(
+        self, channels: Iterable[ChannelId], peers: Sequence[WorkerAddress], suspect: int | None
+    ) -> dict[ChannelId, Connection]:
+        """Returns the kept connection of each channel that has a sound one, and discards the rest.
+
+        A connection on which this worker found the last fault is not sound, since the fault may lie on its route.
+        """
+        wanted, taken = {(peers[channel.peer], channel.background): channel for channel in channels}, {}
+        while self._kept:
+            place, connection = self._kept.popitem()
+            if place in wanted and connection.peer != suspect and is_sound(connection.socket):
+                taken[wanted[place]] = connection
+            else:
+                discard(connection.socket)
+        return taken
+
+    async def _dial(self, dialer: Dialer, generation: int, timeout_s: float, silence_s: float) -> None:
         """Runs the dialer until it is done, `abort` cancels it, or a cut or the timeout ends the generation."""
         dialing = asyncio.create_task(dialer.connect())
         self._connecting = ages = LinkAges(dialer.links)
@@ -377,7 +414,7 @@ class Transport:
             fault = TransportFault("connect", f"no connection to rank {peer} after {waited_s:.2g} s: {why}", peer)
             self.fail(fault, generation)
         self.raise_if_failed()
-        return await dialing
+        await dialing
 
     def _start_generation(
         self, plan: _LoadedPlan, identity: Identity, connections: list[Connection]
@@ -400,13 +437,12 @@ class Transport:
         """Starts a monitor that aborts the generation if a link to another machine is cut, if there is such a link."""
         self._links = links = list(dialed)
         for link in links:
-            link.socket = link.socket.dup()
             link.probe_port = peers[link.peer].port
         if not links:
             return None
         neighbours, planned = sum(peer.machine == self.address.machine for peer in peers), self._loaded().target.between
-        share = Share(max(neighbours, 1), planned.bytes_per_s, planned.latency_s)
-        windows = SendWindows(lambda: (link.socket for link in links), share)
+        windows = self._windows  # It lasts as long as the connections, since it knows which limits they have.
+        windows.share, windows.sending_s = Share(max(neighbours, 1), planned.bytes_per_s, planned.latency_s), 0.0
         return LinkMonitor(links, windows, self._silence_s, lambda cut: generation.abort("cut", str(cut), cut.peer))
 
 
