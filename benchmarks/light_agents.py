@@ -24,7 +24,7 @@ from meshcut import rpc
 from meshcut.commits import Placement
 from meshcut.commits.shards import peers
 from meshcut.rpc.redundant import CONNECTIONS
-from meshcut.runtime.config import EventLines, FetchCommits, FetchProgram, PackedProgram, Welcome
+from meshcut.runtime.config import EventLines, FetchCommits, Network, Welcome
 from meshcut.runtime.history.events import encode_event
 from meshcut.runtime.protocol import Agent, Timing
 from meshcut.runtime.protocol import events as s
@@ -33,9 +33,11 @@ from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.repeats import Checked, Checks, has_self_test
 from meshcut.runtime.services.admission import greet
 from meshcut.runtime.services.agent import BACKUP_DELAY_S
-from meshcut.runtime.services.downloads import fetch_commits
+from meshcut.runtime.services.downloads import CommitsAsker, KeptCommits
 from meshcut.runtime.services.event_loop import EventLoop, connections, give_way
+from meshcut.runtime.services.program_tree import Branch, ProgramSource
 from meshcut.runtime.services.starts import PackedStart, StartReceiver
+from meshcut.support.builds import own_build
 
 TIMING = Timing()
 TICK_S = 0.25
@@ -166,7 +168,9 @@ class LightAgent(EventLoop):
         self._machine = machine
         self._workers = Workers(self)
         self._leader = rpc.RedundantChannel()
-        self._program = ""
+        self._asker = CommitsAsker([shape.leader], shape.secret, TIMING, {0: self._leader})
+        self._branch = Branch(shape.secret, Network())
+        self._branch.machines = shape.machines
         self._fetching: asyncio.Task | None = None
         self._copies: rpc.Server | None = None
         self._kept: frozenset[int] = frozenset()
@@ -193,8 +197,8 @@ class LightAgent(EventLoop):
                 self.feed(s.Probed(child, True, 0.0))
             case s.Record(event, fields):
                 self.record(event, fields)
-            case s.FetchProgram() if self._fetching is None or self._fetching.done():
-                self._fetching = self.spawn(self._fetch())
+            case s.FetchProgram(_, program) if self._fetching is None or self._fetching.done():
+                self._fetching = self.spawn(self._fetch(program))
             case s.Replicate(placement, save):
                 self._kept = self._kept or frozenset(_ranks_kept(placement)[self._machine])
                 self.feed(s.Replicated(save, None, 0.0))
@@ -229,12 +233,14 @@ class LightAgent(EventLoop):
         if is_backup:
             await give_way(self.shape.machines, BACKUP_DELAY_S)
         async for channel in connections(
-            self.shape.leader, self.shape.secret, Welcome | m.FromCoordinator | PackedStart
+            self.shape.leader,
+            self.shape.secret,
+            Welcome | m.FromCoordinator | PackedStart | ProgramSource | KeptCommits,
         ):
             if self.done.done():
                 return
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
-                await greet(channel, TIMING.silence_s)
+                await greet(channel, TIMING.silence_s, build=own_build())
                 await self._listen(channel)
             if is_backup:
                 await give_way(self.shape.machines, BACKUP_DELAY_S)
@@ -248,8 +254,10 @@ class LightAgent(EventLoop):
             self._leader.heard(channel)
             if not (message := starts.restore(part)):
                 continue
+            if isinstance(message, ProgramSource | KeptCommits):
+                (self._branch if isinstance(message, ProgramSource) else self._asker).hear(message)
+                continue
             if isinstance(message, m.Assignment) and not self.done.done():
-                self._program = message.program
                 self._time_answer(message)
             self.feed(s.CoordinatorSaid(0, message))
         self._leader.channels.remove(channel)
@@ -265,17 +273,13 @@ class LightAgent(EventLoop):
             self.report("received", time.monotonic() - due[0])
         self._answered_up_to, self._unanswered = max([self._answered_up_to, *earlier]), self._unanswered[len(earlier) :]
 
-    async def _fetch(self) -> None:
-        with contextlib.suppress(rpc.ChannelClosed):
-            with contextlib.closing(await rpc.connect(self.shape.leader, self.shape.secret, PackedProgram)) as channel:
-                channel.send(FetchProgram())
-                while not (await channel.receive()).is_last:
-                    pass
+    async def _fetch(self, program: str) -> None:
+        with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
+            packed = await self._branch.fetch(self.shape.leader, self._leader.send, program)
             anywhere = rpc.Address(rpc.LOOPBACK, 0)
             self._copies = self._copies or await rpc.listen(anywhere, self.shape.secret, peers.Request, self._show)
-            self.feed(
-                s.ProgramFetched(self._program, BATCHES_AHEAD, 2**62, self._copies.address, directory=self._machine)
-            )
+            await self._branch.offer(self._leader.send, program, packed)
+            self.feed(s.ProgramFetched(program, BATCHES_AHEAD, 2**62, self._copies.address, directory=self._machine))
 
     async def _show(self, channel: rpc.Channel) -> None:
         async for request in channel:
@@ -295,7 +299,7 @@ class LightAgent(EventLoop):
         while True:
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
                 request = FetchCommits(tuple(self._kept), self.shape.machines * self.shape.slots)
-                await fetch_commits(self.shape.leader, self.shape.secret, TIMING, request, self.shape.machines)
+                await self._asker.fetch(0, request, self.shape.machines)
                 return self.feed(s.Healed(generation, None, None))
             await asyncio.sleep(TIMING.heartbeat_s)
 

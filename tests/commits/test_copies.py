@@ -24,6 +24,7 @@ from meshcut.commits import (
     read_saved,
 )
 from meshcut.commits.replication.hand_over import copy_reserves, held_reserves
+from meshcut.commits.replication.lines import Lines
 from meshcut.commits.replication.recount import Census, recount
 from meshcut.commits.replication.sites import identify_directory
 from meshcut.commits.shards import peers
@@ -52,7 +53,7 @@ class Machines:
         self.log = start_run(self.log_dir, SCHEMA)
         self.shards = [Shards(root / f"m{index}") for index in range(4)]
         self.services = [await self.serve(index) for index in range(4)]
-        self.census = Census(SECRET)
+        self.census = Census(Lines(SECRET))
         self.place(copies)
         return self
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from meshcut import commits, rpc
 from meshcut.commits import CopyService, Machine, Placement, Save, Shards
 from meshcut.commits.log.local_copy import FILE_NAME, JUMP, ShowLog
+from meshcut.commits.replication.lines import Lines
 from meshcut.commits.replication.log_copier import LogCopier
 from meshcut.commits.replication.survivors import Survivors
 from meshcut.commits.storages.directories import ROSTER_FILE
@@ -55,7 +56,7 @@ class Racks:
     def lead(self, storage):
         self.storage, self.log = storage, storage.open_log()
         self.log.begin_generation("leader")
-        self.copier = LogCopier(storage, self.log.run_id, SECRET)
+        self.copier = LogCopier(storage, self.log.run_id, Lines(SECRET))
 
     async def boot(self, name):
         (shards := Shards(self.root / name)).owner = self.log.identity

@@ -19,6 +19,7 @@ from meshcut.runtime.loader.program_file import read_program
 from meshcut.runtime.loader.ring import BatchRing
 from meshcut.runtime.protocol.messages import Load
 from meshcut.runtime.services import agent
+from meshcut.runtime.services.downloads import Packed
 from meshcut.system.processes import MemoryFile
 
 
@@ -41,10 +42,10 @@ def test_a_fetch_that_is_cancelled_leaves_the_children_their_program(program, mo
     service = object.__new__(agent.AgentService)
     service._setup, service._watch, service._program_file = mock.Mock(), mock.Mock(), MemoryFile("program")
     service._disk = SimpleNamespace(serve=mock.AsyncMock(side_effect=asyncio.CancelledError))
-    monkeypatch.setattr(agent, "fetch_program", mock.AsyncMock(return_value=msgspec.msgpack.encode(program)))
+    service._branch = SimpleNamespace(fetch=mock.AsyncMock(return_value=Packed(msgspec.msgpack.encode(program), False)))
     monkeypatch.setattr(agent, "storage_of", lambda *_: SimpleNamespace(is_shared=False))
     with pytest.raises(asyncio.CancelledError):
-        asyncio.run(service._fetch(None))
+        asyncio.run(service._fetch(None, print, program.id))
     assert os.path.getsize(service._program_file.path) == 0
 
 

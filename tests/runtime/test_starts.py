@@ -14,7 +14,15 @@ from meshcut.commits import Commit, Machine, Placement, Save
 from meshcut.rpc import frames
 from meshcut.runtime.config import FetchCommits
 from meshcut.runtime.protocol import messages as m
-from meshcut.runtime.services.downloads import fetch_commits, narrow, pack_commits
+from meshcut.runtime.services.downloads import (
+    MOST_BRIEF_COMMITS,
+    AskCommits,
+    CommitsAsker,
+    Downloads,
+    KeptCommits,
+    narrow,
+    pack_commits,
+)
 from meshcut.runtime.services.starts import PackedStart, StartReceiver, StartSender
 
 
@@ -74,7 +82,7 @@ def test_the_kept_commits_arrive_with_their_placements_although_equal_ones_are_s
 
     async def fetch():
         with contextlib.closing(await rpc.listen(rpc.Address(), secret, FetchCommits, answer)) as server:
-            return await fetch_commits(server.address, secret, m.Timing())
+            return await CommitsAsker([server.address], secret, m.Timing(), {}).fetch(0)
 
     assert [(part.commit, part.written) for part in asyncio.run(fetch()) if part.commit] == kept
     assert sum(map(len, map(frames.encode, parts))) < 4000
@@ -93,8 +101,40 @@ def test_a_machine_gets_only_its_ranks_checksums_unless_a_commit_is_of_another_m
 
     async def fetch():
         with contextlib.closing(await rpc.listen(rpc.Address(), secret, FetchCommits, answer)) as server:
-            return await fetch_commits(server.address, secret, m.Timing(), FetchCommits(ranks, 4096))
+            return await CommitsAsker([server.address], secret, m.Timing(), {}).fetch(0, FetchCommits(ranks, 4096))
 
     first, second, _ = asyncio.run(fetch())
     assert first.commit.shards == {rank: new.shards[rank] for rank in ranks} and second.commit == old
     assert len(frames.encode(sent)) < 1000
+
+
+@pytest.mark.parametrize(
+    ("count", "name_bytes", "dials"), [(3, 10, 0), (MOST_BRIEF_COMMITS + 1, 10, 1), (3, 200_000, 1)]
+)
+def test_the_kept_commits_come_on_the_control_connection_unless_they_are_long(count, name_bytes, dials):
+    written = Placement((Machine("m" * name_bytes, rpc.Address(), (0,)),))
+    kept, secret, requests = (
+        [(Commit.of(Save(1, step), [step]), written) for step in range(count)],
+        rpc.Secret.generate(),
+        [],
+    )
+    setup = mock.Mock(config=mock.Mock(timing=m.Timing()), storage=mock.Mock(kept_commits=lambda _: kept))
+    downloads = Downloads(setup)
+
+    async def answer(channel):
+        async for request in channel:
+            requests.append(type(request))
+            await (downloads.answer if isinstance(request, AskCommits) else downloads.send_commits)(
+                channel, request, None
+            )
+
+    async def fetch():
+        with contextlib.closing(await rpc.listen(rpc.Address(), secret, FetchCommits | AskCommits, answer)) as server:
+            control = await rpc.connect(server.address, secret, KeptCommits)
+            asker = CommitsAsker([server.address], secret, m.Timing(silence_s=60), {0: control})
+            fetching = asyncio.create_task(asker.fetch(0))
+            asker.hear(await control.receive())
+            return await fetching
+
+    assert [(part.commit, part.written) for part in asyncio.run(fetch()) if part.commit] == kept
+    assert requests == [AskCommits, *[FetchCommits] * dials]

@@ -31,6 +31,7 @@ class Channel:
         self._socket = writer.get_extra_info("socket")
         self._incoming = incoming
         self._body_bytes: int | None = None
+        self._peeked: list[Any] = []
         self._loop = asyncio.get_running_loop()
         self.peer_host = _host(writer.get_extra_info("peername"))
         self.local_host = _host(writer.get_extra_info("sockname"))
@@ -67,8 +68,15 @@ class Channel:
         except OSError as error:
             raise ChannelClosed(str(error)) from None
 
+    async def peek(self) -> Any:
+        """Returns the next message, and leaves it for `receive`."""
+        self._peeked = [await self.receive()]
+        return self._peeked[0]
+
     async def receive(self) -> Any:
         """Returns the next message, or raises `ChannelClosed`. If it is cancelled, no message is lost."""
+        if self._peeked:
+            return self._peeked.pop()
         try:
             if self._body_bytes is None:
                 self._body_bytes = frames.body_bytes(await self._reader.readexactly(frames.LENGTH.size))

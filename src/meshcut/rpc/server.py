@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import select
 import selectors
 import socket
 import ssl
@@ -59,11 +60,15 @@ class TlsServer:
         """How many connections have been accepted since the last handshake that was begun without the token."""
         self._watch()
 
-    def close(self) -> None:
-        """Stops listening, and ends every handler."""
+    def stop_listening(self) -> None:
+        """Closes the listening socket. The connections that have been accepted go on."""
         if self._listener.fileno() >= 0:
             self._loop.remove_reader(self._listener)
             self._listener.close()
+
+    def close(self) -> None:
+        """Stops listening, and ends every handler."""
+        self.stop_listening()
         for sock in list(self._silent):
             self._drop_silent(sock)
         for task in self._tasks:
@@ -115,7 +120,7 @@ class TlsServer:
 
     def _begin_handshake(self, sock: socket.socket) -> None:
         hello = _peek(sock)
-        if not hello or self._sheds(hello):
+        if not hello or self._sheds(hello) or _has_given_up(sock):
             self._drop_silent(sock)
             return
         if self._token in hello:
@@ -213,6 +218,13 @@ def _peek(sock: socket.socket) -> bytes:
         return sock.recv(HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
     except OSError:
         return b""
+
+
+def _has_given_up(sock: socket.socket) -> bool:
+    """Returns whether a caller has hung up. A server that is behind would never catch up if it greeted all of those."""
+    poller = select.poll()
+    poller.register(sock, select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 def _queue_length(listener: socket.socket) -> int:

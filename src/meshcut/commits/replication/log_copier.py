@@ -9,13 +9,15 @@ import contextlib
 import zlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from typing import cast
 
 from meshcut import rpc
 from meshcut.commits.failures import BadCopy, Damaged, Fenced, LogUnavailable
 from meshcut.commits.log.local_copy import KeepLog, LogShown
 from meshcut.commits.records import LogExtent, Machine, Placement
+from meshcut.commits.replication.lines import Lines
 from meshcut.commits.replication.recount import CHECK_WANTED_EVERY_S, Shortfall
-from meshcut.commits.shards.peers import SILENCE_S, Reply, expect
+from meshcut.commits.shards.peers import SILENCE_S
 from meshcut.commits.storages.interface import CopiedLog
 
 SLOWEST_BYTES_PER_S = 100_000
@@ -33,26 +35,20 @@ class _Link:
     length: int = 0
     """How much of the log it has confirmed."""
     problem: str = ""
-    channel: rpc.Channel | None = None
     task: asyncio.Task[None] | None = None
 
     @property
     def is_busy(self) -> bool:
         return self.task is not None and not self.task.done()
 
-    def hang_up(self) -> None:
-        if self.channel:
-            self.channel.close()
-        self.channel = None
-
 
 class LogCopier:
     """Sends the log's entries to the machines of the latest placement. It belongs to one event loop."""
 
-    def __init__(self, log: CopiedLog, run: str, secret: rpc.Secret) -> None:
+    def __init__(self, log: CopiedLog, run: str, lines: Lines) -> None:
         self.confirmed = 0
         """The greatest `LogExtent.committed` that has had all its copies."""
-        self._log, self._run, self._secret = log, run, secret
+        self._log, self._run, self._lines = log, run, lines
         self._placement = Placement(())
         self._links: dict[tuple[str, rpc.Address], _Link] = {}
         self._extent = LogExtent()
@@ -69,13 +65,10 @@ class LogCopier:
         self._placement, earlier = placement, self._links
         machines = {(one.name, one.address): one for one in (*placement.heirs, *placement.machines)}
         self._links = {key: _Link(machine) for key, machine in machines.items()}
-        for key, link in earlier.items():
-            if link.is_busy and link.task:
+        for link in earlier.values():
+            if link.task:
                 link.task.cancel()
-            elif key in self._links:
-                self._links[key].channel = link.channel
-            else:
-                link.hang_up()
+        self._lines.keep_only(address for _, address in machines)
 
     def offer(self, extent: LogExtent, recent: Mapping[int, bytes]) -> None:
         """Starts sending the log as far as it has come. `recent` spares reading its last entries back from etcd."""
@@ -173,18 +166,6 @@ class LogCopier:
             raise
 
     async def _ask(self, link: _Link, request: KeepLog) -> LogShown:
-        if link.channel:
-            with contextlib.suppress(rpc.ChannelClosed):  # Its agent may have restarted since the last entry.
-                return await self._exchange(link, link.channel, request)
-        link.channel = await rpc.connect(link.machine.address, self._secret, Reply, SILENCE_S)
-        return await self._exchange(link, link.channel, request)
-
-    async def _exchange(self, link: _Link, channel: rpc.Channel, request: KeepLog) -> LogShown:
         size = sum(map(len, (*request.entries.values(), *request.files.values())))
-        with contextlib.ExitStack() as unless_answered:
-            unless_answered.callback(link.hang_up)  # A late answer must not be taken for the next one.
-            channel.send(request)
-            async with asyncio.timeout(SILENCE_S + size / SLOWEST_BYTES_PER_S):
-                shown: LogShown = expect(await channel.receive(), LogShown)
-            unless_answered.pop_all()
-        return shown
+        patience_s = SILENCE_S + size / SLOWEST_BYTES_PER_S
+        return cast(LogShown, await self._lines.ask(link.machine.address, request, LogShown, patience_s))

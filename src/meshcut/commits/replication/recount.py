@@ -5,17 +5,17 @@ directory that hold no other copy that was counted. Silence is not a copy.
 """
 
 import asyncio
-import contextlib
 import queue
 from collections.abc import Callable, Iterable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 
 from meshcut import rpc
 from meshcut.commits.failures import BadCopy
 from meshcut.commits.records import Commit, Machine, Placement
-from meshcut.commits.shards.peers import SILENCE_S, Reply, ShowCopies, Shown, expect
+from meshcut.commits.replication.lines import Lines
+from meshcut.commits.shards.peers import ShowCopies, Shown
 
 CHECK_WANTED_EVERY_S = 0.05
 
@@ -37,16 +37,11 @@ class Loss(Shortfall):
 
 
 class Census:
-    """Asks all machines for their copies, on connections that last from commit to commit.
+    """Asks all machines for their copies, on the event loop on which it is made. `ask_all` is for another thread."""
 
-    They belong to the event loop on which it is made. `ask_all` blocks, and is for another thread.
-    """
-
-    def __init__(self, secret: rpc.Secret) -> None:
-        self._secret = secret
+    def __init__(self, lines: Lines) -> None:
+        self._lines = lines
         self._loop = asyncio.get_running_loop()
-        self._idle: dict[rpc.Address, rpc.Channel] = {}
-        """The connections on which no answer is outstanding, so that a late one is never taken for a fresh one."""
         self._asking: set[asyncio.Task[None]] = set()
 
     def ask_all(self, placement: Placement, request: ShowCopies, is_wanted: Callable[[], bool]) -> Iterator[Answer]:
@@ -66,35 +61,18 @@ class Census:
         async def ask(machine: Machine) -> None:
             answers.put((machine, await self._ask(machine, question)))
 
-        for address in self._idle.keys() - {machine.address for machine in placement.machines}:
-            self._idle.pop(address).close()
         for machine in placement.machines:
             self._asking.add(task := asyncio.create_task(ask(machine)))
             task.add_done_callback(self._asking.discard)
-            await asyncio.sleep(0)  # Leases must not wait for hundreds of handshakes.
 
     async def _ask(self, machine: Machine, question: msgspec.Raw) -> Shown | str:
         """Returns the copies that a machine shows, or why it has given no answer."""
         try:
-            if kept := self._idle.pop(machine.address, None):
-                with contextlib.suppress(rpc.ChannelClosed):  # Its agent may have restarted since the last commit.
-                    return await self._ask_on(kept, machine, question)
-            channel = await rpc.connect(machine.address, self._secret, Reply, SILENCE_S)
-            return await self._ask_on(channel, machine, question)
+            return cast(Shown, await self._lines.ask(machine.address, question, Shown))
         except BadCopy as fault:
             return f"the copy on {machine.name} {fault}"
         except (rpc.ChannelClosed, TimeoutError) as error:
             return f"{machine.name} does not answer ({str(error) or 'timed out'})"
-
-    async def _ask_on(self, channel: rpc.Channel, machine: Machine, question: msgspec.Raw) -> Shown:
-        with contextlib.ExitStack() as unless_kept:
-            unless_kept.callback(channel.close)
-            channel.send(question)
-            async with asyncio.timeout(SILENCE_S):
-                shown: Shown = expect(await channel.receive(), Shown)
-            if self._idle.setdefault(machine.address, channel) is channel:
-                unless_kept.pop_all()
-            return shown
 
 
 def recount(placement: Placement, commit: Commit, answers: Iterable[Answer]) -> Shortfall | None:

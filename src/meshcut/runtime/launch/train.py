@@ -53,8 +53,10 @@ from meshcut.runtime.os.supervisor import Interrupted, Signals, Supervised
 from meshcut.runtime.other_plans import describe_cost
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.services import admission
+from meshcut.runtime.services.lobby import LobbySetup
 from meshcut.storage.kinds import bucket_url, locate
 from meshcut.storage.permissions import refuse_if_exposed
+from meshcut.support.builds import own_build
 from meshcut.system import processes
 from meshcut.system.forks import kept_from_forks
 from meshcut.system.threads import in_background
@@ -198,6 +200,7 @@ def launch(
 
     agent = start_own_agent()
     coordinator = stack.enter_context(contextlib.closing(Supervised("coordinator", listener)))
+    coordinator.prepare(LobbySetup(secret, own_build()))
 
     @stack.push
     def drain(kind: type[BaseException] | None, *_: object) -> None:

@@ -14,6 +14,7 @@ from meshcut import commits, rpc
 from meshcut.backends.registry import numerics_differences
 from meshcut.errors import BadInput
 from meshcut.runtime.config import Hello, Welcome
+from meshcut.runtime.protocol.messages import StandingBy
 from meshcut.storage.kinds import bucket_url
 from meshcut.storage.permissions import exposure
 from meshcut.support.builds import own_build
@@ -25,10 +26,16 @@ DIRECTORY_ADVICE = (
 
 
 async def greet(channel: rpc.Channel, timeout_s: float, source: str = "", build: str = "") -> Welcome:
-    """Asks a coordinator which run it serves. It raises ChannelClosed or TimeoutError if there is no answer."""
+    """Asks a coordinator which run it serves. It raises ChannelClosed or TimeoutError if there is no answer.
+
+    A caller that names the coordinator's own `build` waits for as long as that stands by in its lobby.
+    """
     channel.send(Hello(source, build))
-    async with asyncio.timeout(timeout_s):
-        return cast(Welcome, await channel.receive())
+    while True:
+        async with asyncio.timeout(timeout_s):
+            message = await channel.receive()
+        if not isinstance(message, StandingBy):
+            return cast(Welcome, message)
 
 
 def answer(hello: Hello, welcome: Welcome) -> Welcome:

@@ -1,16 +1,18 @@
 """Both ends of what agents download from a coordinator: the program, and the commits that the run keeps.
 
-Each is prepared once for all agents, and travels on a connection of its own, so that no heartbeat waits behind it.
+Each is prepared once for all agents, and unless it is brief travels on a connection of its own, so that no heartbeat
+waits behind it. On a large mesh most agents get the program from each other (program_tree.py).
 """
 
 import asyncio
 import contextlib
-import zlib
-from collections.abc import Iterable
-from typing import Any
+import itertools
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+import zstandard
 from msgspec.structs import replace
 
 from meshcut import rpc
@@ -29,31 +31,49 @@ from meshcut.runtime.config import (
     PackedProgram,
     Program,
 )
-from meshcut.runtime.protocol.messages import Timing
+from meshcut.runtime.protocol.messages import Message, Timing
 from meshcut.runtime.protocol.plans import Plan
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.event_loop import give_way
 
 COMMITS_DELAY_S = 0.012
 """A large mesh asks for the kept commits up to this much later for each machine. Only its next commit needs them."""
+MOST_BRIEF_COMMITS, MOST_BRIEF_BYTES = 64, 128 << 10
+"""A control connection carries this much of them, which is no more than the start of a large mesh."""
 PROGRAM_PART_BYTES = 1 << 16
 FETCH_TIMEOUT_S = 20.0
 """A download starts again on another connection if no part of it comes for this long."""
 
 
-async def fetch_program(address: rpc.Address, secret: rpc.Secret) -> bytes:
-    """Asks a coordinator for the encoded Program. It raises ChannelClosed or TimeoutError on failure."""
+class Packed(NamedTuple):
+    """An encoded Program as it travels."""
+
+    data: bytes
+    is_compressed: bool
+
+    def unpack(self) -> bytes:
+        """Returns the encoded Program."""
+        return zstandard.decompress(self.data) if self.is_compressed else self.data
+
+
+async def fetch_program(
+    address: rpc.Address, secret: rpc.Secret, program: str = "", timeout_s: float = FETCH_TIMEOUT_S
+) -> Packed:
+    """Asks a coordinator or another agent for the program. It raises ChannelClosed or TimeoutError on failure."""
     with contextlib.closing(await rpc.connect(address, secret, PackedProgram)) as channel:
-        channel.send(FetchProgram())
+        channel.send(FetchProgram(program))
         parts: list[PackedProgram] = []
         while not (parts and parts[-1].is_last):
-            parts.append(await asyncio.wait_for(channel.receive(), FETCH_TIMEOUT_S))
+            async with asyncio.timeout(timeout_s):
+                parts.append(await channel.receive())
+    return Packed(await asyncio.to_thread(b"".join, [part.data for part in parts]), parts[-1].compressed)
 
-    def unpack() -> bytes:
-        data = b"".join(part.data for part in parts)
-        return zlib.decompress(data) if parts[0].compressed else data
 
-    return await asyncio.to_thread(unpack)
+async def send_packed(channel: rpc.Channel, packed: Packed) -> None:
+    """Answers `fetch_program`."""
+    data, compressed = packed
+    spans = ((start, start + PROGRAM_PART_BYTES) for start in range(0, len(data), PROGRAM_PART_BYTES))
+    await _send_all(channel, (PackedProgram(data[at:stop], compressed, stop >= len(data)) for at, stop in spans))
 
 
 def pack_commits(kept: list[tuple[Commit, Placement | None]]) -> list[KeptCommit]:
@@ -73,26 +93,77 @@ def narrow(part: KeptCommit, request: FetchCommits) -> KeptCommit:
     return replace(part, commit=replace(commit, checksums=wanted.tobytes()), is_narrowed=True)
 
 
-async def fetch_commits(
-    address: rpc.Address, secret: rpc.Secret, timing: Timing, request: FetchCommits = FetchCommits(), machines: int = 1
-) -> list[KeptCommit]:
-    """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure.
+class AskCommits(Message, frozen=True):
+    """A `FetchCommits` on an agent's control connection, which spares the leader a handshake for each machine."""
 
-    A rank that the request leaves out seems to have no shard. `machines` is how many are asking at this moment.
-    """
-    await give_way(machines, COMMITS_DELAY_S)
-    with contextlib.closing(await rpc.connect(address, secret, KeptCommit)) as channel:
-        channel.send(request)
-        parts: list[KeptCommit] = []
-        while not (parts and parts[-1].is_last):
-            part = await asyncio.wait_for(channel.receive(), timing.silence_s)
-            commit, written = part.commit, parts[-1].written if part.is_placed_alike else part.written
-            if part.is_narrowed:
+    serial: int
+    request: FetchCommits
+
+
+class KeptCommits(Message, frozen=True):
+    """The whole answer to `AskCommits`. It has no parts if a heartbeat should not wait behind them."""
+
+    serial: int
+    parts: list[KeptCommit]
+
+
+class CommitsAsker:
+    """An agent's end. `lines` has its control connections to the coordinators that it can reach, by their indices."""
+
+    def __init__(
+        self,
+        addresses: Sequence[rpc.Address],
+        secret: rpc.Secret,
+        timing: Timing,
+        lines: Mapping[int, rpc.RedundantChannel],
+    ) -> None:
+        self._addresses, self._secret, self._timing, self._lines = addresses, secret, timing, lines
+        self._serials = itertools.count()
+        self._answers: dict[int, asyncio.Future[list[KeptCommit]]] = {}
+
+    def hear(self, message: KeptCommits) -> None:
+        """Takes an answer."""
+        if answer := self._answers.pop(message.serial, None):
+            answer.set_result(message.parts)
+
+    async def fetch(self, index: int, request: FetchCommits = FetchCommits(), machines: int = 1) -> list[KeptCommit]:
+        """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure.
+
+        A rank that the request leaves out seems to have no shard. `machines` is how many are asking at this moment.
+        """
+        parts = await self._ask(index, request)
+        if not parts:
+            await give_way(machines, COMMITS_DELAY_S)
+            parts = await self._download(self._addresses[index], request)
+        whole: list[KeptCommit] = []
+        for part in parts:
+            commit, written = part.commit, whole[-1].written if part.is_placed_alike else part.written
+            if commit and part.is_narrowed:
                 checksums = np.full(request.mesh_size, NO_FILE, np.uint64)
                 checksums[list(request.ranks)] = np.frombuffer(commit.checksums, np.uint64)
                 commit = replace(commit, checksums=checksums.tobytes())
-            parts.append(KeptCommit(commit, written, part.is_last))
-        return parts
+            whole.append(KeptCommit(commit, written, part.is_last))
+        return whole
+
+    async def _ask(self, index: int, request: FetchCommits) -> list[KeptCommit]:
+        if index not in self._lines:
+            return []
+        serial = next(self._serials)
+        answer = self._answers[serial] = asyncio.get_running_loop().create_future()
+        self._lines[index].send(AskCommits(serial, request))
+        try:
+            await asyncio.wait([answer], timeout=self._timing.silence_s)
+        finally:
+            self._answers.pop(serial, None)
+        return answer.result() if answer.done() else []
+
+    async def _download(self, address: rpc.Address, request: FetchCommits) -> list[KeptCommit]:
+        with contextlib.closing(await rpc.connect(address, self._secret, KeptCommit)) as channel:
+            channel.send(request)
+            parts: list[KeptCommit] = []
+            while not (parts and parts[-1].is_last):
+                parts.append(await asyncio.wait_for(channel.receive(), self._timing.silence_s))
+            return parts
 
 
 class Downloads:
@@ -131,24 +202,35 @@ class Downloads:
             data = making.result()
         if compressed:
             if not self._packed or self._packed[0] is not data:
-                self._packed = data, asyncio.ensure_future(asyncio.to_thread(zlib.compress, data, 3))
+                self._packed = data, asyncio.ensure_future(asyncio.to_thread(zstandard.compress, data))
             await self._show_life_until(packing := self._packed[1], channel, PackedProgram(b"", True, is_last=False))
             data = packing.result()
-        spans = ((start, start + PROGRAM_PART_BYTES) for start in range(0, len(data), PROGRAM_PART_BYTES))
-        await _send_all(channel, (PackedProgram(data[at:stop], compressed, stop >= len(data)) for at, stop in spans))
+        await send_packed(channel, Packed(data, compressed))
 
     async def send_commits(self, channel: rpc.Channel, request: FetchCommits, as_of: Identity | None) -> None:
-        """Sends the kept commits. They are read once for all agents, and not on the thread that writes the log."""
-        if as_of not in self._kept:
-            storage, run = self._setup.storage, self._setup.welcome.identity.run
-            reading = asyncio.to_thread(lambda: pack_commits(storage.kept_commits(run)))
-            self._kept = {as_of: asyncio.ensure_future(reading)}
-        await self._show_life_until(kept := self._kept[as_of], channel, KeptCommit(None))
+        """Sends the kept commits on a connection of their own."""
+        await self._show_life_until(kept := self._kept_commits(as_of), channel, KeptCommit(None))
         if kept.exception():
-            self._kept.pop(as_of, None)
             channel.close()  # The agent asks again.
         else:
             await _send_all(channel, (narrow(part, request) for part in kept.result()))
+
+    async def answer(self, channel: rpc.Channel, question: AskCommits, as_of: Identity | None) -> None:
+        """Sends the kept commits on a control connection, if they are few."""
+        await asyncio.wait([kept := self._kept_commits(as_of)])
+        is_brief = not kept.exception() and len(kept.result()) <= MOST_BRIEF_COMMITS
+        parts = [narrow(part, question.request) for part in kept.result()] if is_brief else []
+        encoded = msgspec.msgpack.encode(KeptCommits(question.serial, parts))
+        channel.send(msgspec.Raw(encoded) if len(encoded) <= MOST_BRIEF_BYTES else KeptCommits(question.serial, []))
+
+    def _kept_commits(self, as_of: Identity | None) -> asyncio.Future[list[KeptCommit]]:
+        """Reads the kept commits once for all agents, and not on the thread that writes the log."""
+        kept = self._kept.get(as_of)
+        if kept is None or (kept.done() and kept.exception()):
+            storage, run = self._setup.storage, self._setup.welcome.identity.run
+            kept = asyncio.ensure_future(asyncio.to_thread(lambda: pack_commits(storage.kept_commits(run))))
+            self._kept = {as_of: kept}
+        return kept
 
     async def _show_life_until(self, work: asyncio.Future[Any], channel: rpc.Channel, filler: object) -> None:
         while not work.done() and not (await asyncio.wait([work], timeout=self._setup.config.timing.heartbeat_s))[0]:

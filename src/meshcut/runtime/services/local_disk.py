@@ -33,7 +33,7 @@ from meshcut.runtime.config import (
 )
 from meshcut.runtime.os.addresses import listen_somewhere
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.services.downloads import fetch_commits
+from meshcut.runtime.services.downloads import CommitsAsker
 from meshcut.runtime.services.etcd_on_disk import etcd_on_disk
 from meshcut.runtime.services.event_loop import EventLoop
 from meshcut.runtime.services.hand_over import hand_over_all, has_saves
@@ -43,7 +43,10 @@ from meshcut.runtime.services.healing import Healer
 class LocalDisk:
     """Carries out an `Agent`'s effects on its disk, and feeds the results to `service`."""
 
-    def __init__(self, setup: AgentSetup, network: Network, shards: Shards, service: EventLoop) -> None:
+    def __init__(
+        self, setup: AgentSetup, network: Network, shards: Shards, service: EventLoop, asker: CommitsAsker
+    ) -> None:
+        self._asker = asker
         self.is_serving = asyncio.Event()
         self._setup, self._network, self._shards, self._service = setup, network, shards, service
         self._cleanup_thread = ThreadPoolExecutor(1)
@@ -123,9 +126,9 @@ class LocalDisk:
     async def _fetch_commits(self, index: int) -> list[KeptCommit]:
         """Returns the kept commits as far as healing needs them: with the ranks whose shards belong here."""
         assert self._copies and self._schema and self._placement
-        setup, size, machines = self._setup, self._schema.mesh.size, len(self._placement.machines)
+        size, machines = self._schema.mesh.size, len(self._placement.machines)
         request = FetchCommits(tuple(self._copies.ranks_of_interest(self._placement, size)), size)
-        return await fetch_commits(setup.coordinators[index], setup.secret, setup.timing, request, machines)
+        return await self._asker.fetch(index, request, machines)
 
     def _update_disk(self, healer: Healer, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
         if isinstance(effect, s.Replicate | s.Heal):
@@ -174,8 +177,7 @@ class LocalDisk:
         problem = "it has not joined the run"
         if self._copies and self._healer:
             here = Machine(self._setup.machine, self._address, ())
-            leader = self._setup.coordinators[order.coordinator]
-            fetch = functools.partial(fetch_commits, leader, self._setup.secret, self._setup.timing)
+            fetch = functools.partial(self._asker.fetch, order.coordinator)
             problem = await hand_over_all(self._copies, self._shards, here, order.heirs, fetch, self._healer.is_garbage)
         else:
             with contextlib.suppress(OSError, WrongDirectory):

@@ -22,6 +22,7 @@ from meshcut.commits import (
     last_seen,
 )
 from meshcut.commits.log.retention import least_room
+from meshcut.commits.replication.lines import Lines
 from meshcut.commits.replication.log_copier import LogCopier
 from meshcut.commits.replication.recount import Census
 from meshcut.errors import BadInput, MeshcutError
@@ -46,7 +47,8 @@ class LogKeeper:
         self._storage = setup.storage
         self._shards = self._storage.shards()
         self._shards.owner = setup.welcome.identity
-        self._census = Census(setup.secret)
+        lines = Lines(setup.secret)
+        self._census = Census(lines)
         self._log: CommitLog | None = None
         self._log_thread = ThreadPoolExecutor(1)
         self._cleanup_thread = ThreadPoolExecutor(1)
@@ -55,7 +57,7 @@ class LogKeeper:
         self._stages = 0
         """It grows as a commit gets further, which takes a dozen round trips to a bucket."""
         copied = self._storage.copied_log
-        self._copier = LogCopier(copied, setup.welcome.identity.run, setup.secret) if copied else None
+        self._copier = LogCopier(copied, setup.welcome.identity.run, lines) if copied else None
         self._unconfirmed: tuple[Save, s.Committed] | None = None
         """A commit that has landed, but whose entry lacks copies. The leader asks for it again."""
         self._unreadable_bases = 0

@@ -158,6 +158,7 @@ class FetchProgram(Effect, frozen=True):
     """
 
     coordinator: int
+    program: str
 
 
 class FetchAdditionFor(Effect, frozen=True):
