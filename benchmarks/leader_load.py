@@ -134,7 +134,9 @@ def start(fleet: Fleet, history: History, machines: int) -> dict[str, float]:
     ended_at = history.next("step", began_at)["time"]
     stepping_at = max(at for at, _ in fleet.measured("stepping", began_at) if at < ended_at)
     history.next("commit", began_at)
-    return {"first_step_begins_s": stepping_at - began_at} | fleet.longest_waits(began_at)
+    connected_at = max(at for at, _ in fleet.measured("connected", began_at) if at < ended_at)
+    times = {"first_step_begins_s": stepping_at - began_at, "all_connected_s": connected_at - began_at}
+    return times | fleet.longest_waits(began_at)
 
 
 def run_steadily(fleet: Fleet, history: History, seconds: float) -> dict[str, float]:
@@ -158,7 +160,9 @@ def recover(fleet: Fleet, history: History, strike: Callable[[], None], survivor
         raise WrongAnswer(f"{len(aborts)} aborts were reported for {survivors} workers")
     aborted_at, ended_at = max(abort["time"] for abort in aborts), history.next("step", resume["time"])["time"]
     stepping_at = max(at for at, _ in fleet.measured("stepping", aborted_at) if at < ended_at)
+    joined_at = [at for at, _ in fleet.measured("joined", aborted_at) if at < ended_at]
     times = {"abort_s": aborted_at - struck_at, "abort_to_step_s": stepping_at - aborted_at}
+    times |= {"first_join_s": min(joined_at) - aborted_at, "last_join_s": max(joined_at) - aborted_at}
     return times | fleet.longest_waits(struck_at)
 
 

@@ -89,6 +89,8 @@ class Workers:
                 hashes = {step: _batch_hashes(step, ranks, message.checked_ranks) for step in range(first, last + 1)}
                 self._say(child, m.BatchesReady(generation, last, hashes=hashes))
             case m.Join(rank, start, lease):
+                if not self._ranks:
+                    self._agent.report("joined", lease.generation)
                 self._ranks[child] = rank
                 self._start = self._finished = self._saved = start.step
                 self._say(child, m.HasState(lease.generation))
@@ -248,6 +250,7 @@ class LightAgent(EventLoop):
     async def _listen(self, channel: rpc.Channel) -> None:
         self._leader.heard(channel)
         if len(self._leader.channels) == 1:
+            self.report("connected", 0)
             self.feed(s.CoordinatorReached(0))
         starts = StartReceiver()
         async for part in channel:
