@@ -109,6 +109,7 @@ class Pieces:
         return Pieces(*(column[rows] for column in vars(self).values()))
 
 
+@lru_cache(maxsize=64)
 def phases_of(transfer: Transfer, mesh: Mesh, target: Topology) -> Phases:
     """Reduces inside machines first and broadcasts inside them last, so that data crosses each slow link once."""
     followed, cut = _replica_sub_axes(transfer)
@@ -293,6 +294,7 @@ def totals_by_device(devices: Ints, amounts: Ints, mesh: Mesh) -> Ints:
     return totals
 
 
+@lru_cache(maxsize=1)
 def _overlaps(transfer: Transfer, phases: Phases) -> list[Ints]:
     return [_overlaps_along(transfer, dim, phases.followed) for dim in range(len(transfer.shape))]
 

@@ -2,6 +2,7 @@
 
 import enum
 from dataclasses import dataclass
+from itertools import zip_longest
 
 from meshcut.sharding.mesh import SubAxes, ceil_div, num_shards
 from meshcut.sharding.sharding import Sharding
@@ -65,7 +66,8 @@ class Transfer:
     @property
     def destination_shape(self) -> tuple[int, ...]:
         """The shape of a device's block after the transfer."""
-        return tuple(self.destination_window(dim).size for dim in range(len(self.shape)))
+        shares = self.destination.block_shape(self.shape)
+        return tuple(window.size if window else share for share, window in zip_longest(shares, self.windows))
 
     def destination_window(self, dim: int) -> Window:
         """Returns what each block wants along one dimension: its window if it has one, or else its regular share."""

@@ -8,10 +8,7 @@ from typing import Any
 
 from meshcut import rpc
 from meshcut.commits.shards.peers import SILENCE_S, Reply, expect
-
-TURN_S = 0.001
-"""The pause after a few requests, in which the loop's other work, such as a generation's start, goes first."""
-REQUESTS_A_TURN = 8
+from meshcut.rpc.turns import Turns
 
 
 class Lines:
@@ -20,7 +17,7 @@ class Lines:
     def __init__(self, secret: rpc.Secret) -> None:
         self._secret = secret
         self._idle: defaultdict[rpc.Address, list[rpc.Channel]] = defaultdict(list)
-        self._turns = asyncio.Semaphore(REQUESTS_A_TURN)
+        self._turns = Turns()
 
     def keep_only(self, addresses: Iterable[rpc.Address]) -> None:
         """Closes the idle connections to all other machines."""
@@ -30,8 +27,7 @@ class Lines:
 
     async def ask(self, address: rpc.Address, request: object, kind: type, patience_s: float = SILENCE_S) -> Any:
         """Returns a machine's answer, which is of this kind. It raises BadCopy, ChannelClosed or TimeoutError."""
-        async with self._turns:
-            await asyncio.sleep(TURN_S if self._turns.locked() else 0)
+        await self._turns.wait()
         while self._idle[address]:
             with contextlib.suppress(rpc.ChannelClosed):  # Its agent may have restarted since the last request.
                 return await self._ask_on(self._idle[address].pop(), address, request, kind, patience_s)

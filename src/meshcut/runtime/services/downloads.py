@@ -23,6 +23,7 @@ from meshcut.commits import (
     Placement,
 )
 from meshcut.commits.shards.shard_file import NO_FILE
+from meshcut.rpc.turns import Turns
 from meshcut.runtime.config import (
     CoordinatorSetup,
     FetchCommits,
@@ -176,6 +177,7 @@ class Downloads:
         """A program, and its compressed form."""
         self._replanned: tuple[bytes, str, asyncio.Future[bytes]] | None = None
         """A program, the name of another plan, and the program with that plan."""
+        self._turns = Turns()
         self._kept: dict[Identity | None, asyncio.Future[list[KeptCommit]]] = {}
 
     async def follow(self, policy: Policy | None) -> str | None:
@@ -218,6 +220,7 @@ class Downloads:
     async def answer(self, channel: rpc.Channel, question: AskCommits, as_of: Identity | None) -> None:
         """Sends the kept commits on a control connection, if they are few."""
         await asyncio.wait([kept := self._kept_commits(as_of)])
+        await self._turns.wait()
         is_brief = not kept.exception() and len(kept.result()) <= MOST_BRIEF_COMMITS
         parts = [narrow(part, question.request) for part in kept.result()] if is_brief else []
         encoded = msgspec.msgpack.encode(KeptCommits(question.serial, parts))
