@@ -9,11 +9,12 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
 import pytest
 import yaml
 
 from meshcut.deploy.kubernetes import image
-from meshcut.deploy.mandate import Mandate
+from meshcut.deploy.mandate import Mandate, Planned
 from meshcut.errors import MeshcutError
 from tests.commits.support import meshcut, meshcut_json
 from tests.deploy.support import connection_to, needs_hosts, submit
@@ -128,3 +129,25 @@ def test_a_submitted_fork_keeps_the_step_that_was_planned(tmp_path):
         "submit", *common, tmp_path / "fork", "--steps", 9, "--fork-from", tmp_path / "parent", "--dry-run"
     )
     assert f"--fork-from {tmp_path}/parent@2" in script
+
+
+@pytest.mark.parametrize("is_same_program", [True, False])
+def test_a_machine_with_an_empty_cache_takes_the_trials_plan_if_it_traces_the_same_program(tmp_path, is_same_program):
+    (job := tmp_path / "job.py").write_text(
+        "import os, numpy as np, meshcut\n"
+        "def build(mesh):\n"
+        "    gain = int(os.environ['GAIN'])\n"
+        "    return meshcut.Job(mesh, lambda key: 0, np.int32, lambda w, x: (w + gain, {'w': w + gain}))\n"
+    )
+
+    def train(cache: str, gain: int, variables: dict[str, str], *flags: str) -> None:
+        environment = os.environ | variables | {"XDG_CACHE_HOME": str(tmp_path / cache), "GAIN": str(gain)}
+        line = ["train", job, "--mesh", "data=1", "--steps", "1", "--run-dir", tmp_path / "run", *flags]
+        subprocess.run([sys.executable, "-m", "meshcut.cli", *line], env=environment, check=True)
+
+    train("here", 3, Mandate(code_path=str(tmp_path / "planned")).offer(), "--dry-run")
+    code = msgspec.msgpack.decode((tmp_path / "planned").read_bytes(), type=Planned).code
+    assert code.within(len(code.packed) + 1) == msgspec.structs.replace(code, compiled={})
+    train("there", 3 if is_same_program else 5, code.offer() | Mandate(submission="mark").offer())
+    assert bool(list(tmp_path.glob("there/**/bundles/*"))) != is_same_program
+    assert f'"w":{3 if is_same_program else 5}' in (tmp_path / "run" / "events.jsonl").read_text()

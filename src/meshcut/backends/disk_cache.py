@@ -14,6 +14,7 @@ import xxhash
 import meshcut
 from meshcut.errors import BadInput
 from meshcut.ir.fingerprint import fingerprint
+from meshcut.storage import carried
 from meshcut.storage.kinds import cache_folder
 from meshcut.storage.permissions import make_own_directory
 
@@ -28,6 +29,8 @@ class DiskCache:
 
     name: str
     most_files: int
+    travels: bool = False
+    """Whether `meshcut submit` carries its files to the machines."""
 
     @property
     def folder(self) -> Path:
@@ -40,10 +43,13 @@ class DiskCache:
     def get(self, key: str) -> bytes | None:
         """Returns what was put under a key, or None if it is missing or damaged."""
         with _as_a_miss():
+            given = carried.given.get(self._name_of(key))
+            if given:
+                return _checked(key, given)
             make_own_directory(self.folder, 0o700)  # If it were missing, a stranger could make it after the check.
-            stored = self.path(key).read_bytes()
-            if stored[:_CHECKSUM_BYTES] == _checksum(key, data := stored[_CHECKSUM_BYTES:]):
+            if (data := _checked(key, self.path(key).read_bytes())) is not None:
                 os.utime(self.path(key), follow_symlinks=False)
+                self._note_use(key)
                 return data
         return None
 
@@ -57,9 +63,17 @@ class DiskCache:
             with tempfile.NamedTemporaryFile(dir=self.folder, delete=False) as file:
                 file.write(_checksum(key, data) + data)
             os.replace(file.name, path)
+            self._note_use(key)
             if len(files := list(self.folder.iterdir())) > self.most_files:
                 for stale in sorted(files, key=lambda path: path.stat().st_mtime)[: -self.most_files * 9 // 10]:
                     stale.unlink()
+
+    def _name_of(self, key: str) -> str:
+        return f"{self.name}/{self.path(key).name}"
+
+    def _note_use(self, key: str) -> None:
+        if self.travels:
+            carried.used[self._name_of(key)] = self.path(key)
 
 
 @contextlib.contextmanager
@@ -75,6 +89,11 @@ def _as_a_miss() -> Iterator[None]:
 @cache
 def _warn_once(message: str) -> None:
     logger.warning(message)
+
+
+def _checked(key: str, stored: bytes) -> bytes | None:
+    data = stored[_CHECKSUM_BYTES:]
+    return data if stored[:_CHECKSUM_BYTES] == _checksum(key, data) else None
 
 
 def _checksum(key: str, data: bytes) -> bytes:

@@ -28,6 +28,7 @@ from meshcut.project.submitted import SubmittedCode, submitted_code
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.launch.beginning import find_beginning
 from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.storage import carried
 from meshcut.storage.kinds import bucket_url, is_rehearsal
 
 MANDATE_VARIABLE = "MESHCUT_MANDATE"
@@ -83,6 +84,7 @@ class Mandate(msgspec.Struct):
         """Waits for the run that was submitted, and returns the request as it stands for this start."""
         if not self.submission:
             return training
+        carried.given.update(submitted_code().compiled)
         storage = cluster.storage(training.run_dir)
         with storage.awaited(say) if bucket_url(storage.run_dir) else contextlib.nullcontext():
             self.await_run(storage)
@@ -137,9 +139,10 @@ class Mandate(msgspec.Struct):
                 raise MeshcutError(f"{storage.run_dir} has been submitted again since, so this submission leaves it.")
 
     def vet_code(self, code: JobCode) -> JobCode:
-        """Has a trial hand its launcher the very copy that it has run."""
+        """Has a trial hand its launcher the very copy that it has run, and what it has compiled."""
         if self.code_path:
             planned = SubmittedCode.of(code, _name_of(self.parent) if self.parent else "")
+            planned = replace(planned, compiled=carried.pack())
             Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent)))
         return code
 

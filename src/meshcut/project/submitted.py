@@ -24,6 +24,8 @@ class SubmittedCode(msgspec.Struct, frozen=True):
     job_file: str = ""
     parent: str = ""
     """The name of the commit at which a fork is to begin."""
+    compiled: dict[str, bytes] = {}
+    """The trial's files of the compiler's cache. A command that traces the same program need not plan it again."""
 
     @staticmethod
     def of(code: JobCode, parent: str = "") -> "SubmittedCode":
@@ -38,8 +40,10 @@ class SubmittedCode(msgspec.Struct, frozen=True):
 
     def within(self, most_bytes: int) -> "SubmittedCode":
         """Returns it with as many texts as fit. The job's own modules come first, and then the smallest files."""
-        if len(self.packed) <= most_bytes or not (code := self.unpacked()):
+        if len(self.packed) + sum(map(len, self.compiled.values())) <= most_bytes:
             return self
+        if len(self.packed) <= most_bytes or not (code := self.unpacked()):
+            return msgspec.structs.replace(self, compiled={})
         entries, own = code.entries, {code.job_file, *code.modules.values()}
         files = sorted((x for x in entries if x.kind is Kind.TEXT), key=lambda x: (x.path not in own, len(x.content)))
         room = 4 * most_bytes
