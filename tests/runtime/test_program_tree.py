@@ -15,6 +15,8 @@ from meshcut.runtime.config import FetchProgram, Hello, Network, Welcome
 from meshcut.runtime.services import admission, lobby, program_tree
 from meshcut.runtime.services.downloads import Packed, fetch_program, send_packed
 from meshcut.runtime.services.program_tree import FAN_OUT, Branch, Tracker, WantsProgram
+from tests.runtime.commands import Command, train
+from tests.support.ports import free_ports
 
 SECRET, PROGRAM = rpc.Secret.generate(), Packed(os.urandom(200_000), False)
 
@@ -155,3 +157,24 @@ def test_an_agent_waits_in_the_lobby_and_another_build_hears_nothing_there(monke
         assert [(await greeting).request, (await other.receive()).request] == ["early", "other"]
 
     asyncio.run(scenario())
+
+
+def test_real_agents_that_come_before_the_program_pass_it_on_and_train(tmp_path):
+    machines, address, secret = program_tree.LEAST_MACHINES, f"127.0.0.1:{free_ports(1)}", tmp_path / "secret"
+    rpc.Secret.read_or_create(secret)
+    (job := tmp_path / "job.py").write_text(
+        "import jax, jax.numpy as jnp, numpy as np, meshcut\n"
+        "def build(mesh):\n"
+        "    step = lambda w, x: (w + x.sum(), {'w': w + x.sum()})\n"
+        "    batch, rules = lambda n: np.ones(90, np.int32), {'.*': jax.P('data')}\n"
+        "    return meshcut.Job(mesh, lambda key: jnp.int32(0), batch, step, batch_rules=rules)\n"
+    )
+    common, run_dir = ("--secret-file", secret, "--rehearsal"), tmp_path / "run"
+    with contextlib.ExitStack() as stack:
+        leader = "--listen", address, "--workers", 0, "--workers-per-machine", 1, *common
+        run = stack.enter_context(train(run_dir, *leader, job=job, mesh=f"data={machines}", steps=2))
+        for number in range(machines):
+            flags = "--coordinators", address, "--workers", 1, "--machine", f"m{number}", *common
+            agent = stack.enter_context(Command("agent", *flags, run_dir=run_dir))
+        assert run.result()["committed_step"] == 2 and agent.wait() == 0 and "Traceback" not in agent.errors
+        assert run.events("step")[-1]["metrics"] == {"w": 180}
