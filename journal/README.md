@@ -47,6 +47,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Rolling unrolled layers up into scans](rolling-up.md)
 - [Fused attention from plain code](fused-attention.md)
 - [Dropless mixtures of experts](experts.md)
+- [A grouped kernel, lent experts, and waste in the compiled steps](grouped-experts.md)
 - [Pipeline stages](stages.md)
 - [Pipelines with small bubbles](bubbles.md)
 

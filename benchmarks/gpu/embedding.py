@@ -7,18 +7,17 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 
+from meshcut.rules.helpers.row_sums import add_rows
+
 
 def scattered(tokens, rows, vocab):
     return jnp.zeros((vocab, rows.shape[1]), jnp.float32).at[tokens].add(rows.astype(jnp.float32))
 
 
 def by_runs(tokens, rows, vocab):
-    """Sums each run of equal tokens by a scan that restarts, and reads each sum at its run's end."""
-    ranked, order = jax.lax.sort([tokens, jnp.arange(len(tokens))], num_keys=2)
-    add = lambda a, b: (b[0], jnp.where(a[0] == b[0], a[1] + b[1], b[1]))
-    _, sums = jax.lax.associative_scan(add, (ranked[:, None], rows[order].astype(jnp.float32)))
-    last = (jnp.searchsorted(ranked, jnp.arange(vocab), "right", method="scan_unrolled") - 1).clip(0)
-    return jnp.where((ranked[last] == jnp.arange(vocab))[:, None], sums[last], 0)
+    numbers = jax.lax.ScatterDimensionNumbers((1,), (0,), (0,))
+    table = jnp.zeros((vocab, rows.shape[1]), jnp.float32)
+    return add_rows(table, tokens[:, None], rows.astype(jnp.float32), numbers, "drop")
 
 
 if __name__ == "__main__":

@@ -9,12 +9,15 @@ from functools import partial
 import hlo_traffic
 from hlo_traffic import Instruction
 
+from meshcut.backends.accelerator.schedule import fusion_bytes
+
 SCHEDULER_LOG = {"TF_CPP_MIN_LOG_LEVEL": "0", "TF_CPP_VMODULE": "latency_hiding_scheduler=1"}
 """The environment in which the GPU compiler logs its own model of the time that each computation takes."""
 MATMUL_FLOPS_PER_S, ATTENTION_FLOPS_PER_S, MEMORY_BYTES_PER_S = 750e12, 500e12, 3e12
 """About the best that an H100 sustains in cuBLAS, in fused attention and from its memory. None is fitted to XLA."""
-LIBRARIES = {"matmuls_s": "__cublas", "attention_s": "__cudnn$fmha", "other_s": ""}
+LIBRARIES = {"matmuls_s": "__cublas|meshcut_grouped", "attention_s": r"__cudnn\$fmha|meshcut_attention", "other_s": ""}
 MACHINE_DEVICES = 8
+SORTED_IN_ONE_PASS = 4096
 
 
 def _total(hlo: str, own: Callable[[str, list[Instruction]], float], is_causal: bool = False) -> float:
@@ -34,8 +37,9 @@ def _total(hlo: str, own: Callable[[str, list[Instruction]], float], is_causal: 
         total = own(name, computations[name])
         for each in computations[name]:
             if each.opcode == "while":
-                count = hlo_traffic.trip_count(each, computations) or 1
-                total += count * visit(each.callees("body")[0], count)
+                is_for_overflow = 'planned_trips="0"' in each.attributes  # An even load of experts has none.
+                count = hlo_traffic.trip_count(each, computations) or int(not is_for_overflow)
+                total += count * visit(each.callees("body")[0], max(count, 1))
             elif each.opcode == "conditional":
                 kinds = "branch_computations", "true_computation", "false_computation"
                 total += conditional([branch for kind in kinds for branch in each.callees(kind)], trips)
@@ -64,19 +68,29 @@ def roofline_parts(hlo: str, is_causal: bool = False) -> dict[str, float]:
     Each kernel takes as long as its flops or its memory traffic would at the peak rate, whichever is longer.
     """
     computations = hlo_traffic.parse(hlo)
-    fused = {each.callees("calls")[0] for body in computations.values() for each in body if each.opcode == "fusion"}
+    fusions = {each.callees("calls")[0] for body in computations.values() for each in body if each.opcode == "fusion"}
+    # XLA may wrap a library's call in a fusion with the slices around it. The call then counts as it would outside.
+    fused = {name for name in fusions if all(each.opcode != "custom-call" for each in computations[name])}
 
     def seconds(kernel: Instruction) -> float:
         if kernel.opcode == "fusion":
-            return _fusion_bytes(computations[kernel.callees("calls")[0]]) / MEMORY_BYTES_PER_S
-        if kernel.opcode not in ("custom-call", "copy") or "meshcut_report" in kernel.attributes:
+            (name,) = kernel.callees("calls")
+            return fusion_bytes(computations[name]) / MEMORY_BYTES_PER_S if name in fused else 0
+        if kernel.opcode == "sort" or "RadixSort" in kernel.attributes:
+            # The best case is a radix sort, which moves all the operands once for each byte of the keys.
+            (elements, key_bytes), *_ = kernel.operands[0].arrays()
+            passes = key_bytes / elements if max(_dims(kernel), default=0) > SORTED_IN_ONE_PASS else 1
+            return passes * 2 * sum(each.bytes() for each in kernel.operands) / MEMORY_BYTES_PER_S
+        if kernel.opcode not in ("custom-call", "copy") or re.search(
+            "meshcut_report|AllocateBuffer", kernel.attributes
+        ):
             return 0
         without_workspace = replace(kernel, shape=re.sub(r"[us]8\[\d+\]", "", kernel.shape))
         moved_bytes = sum(each.bytes() for each in (without_workspace, *kernel.operands))
         return max(_arithmetic_seconds(kernel), moved_bytes / MEMORY_BYTES_PER_S)
 
     def part_of(kernel: Instruction) -> str:
-        return next(part for part, library in LIBRARIES.items() if library in kernel.attributes)
+        return next(part for part, library in LIBRARIES.items() if re.search(library, kernel.attributes))
 
     def own(part: str, name: str, body: list[Instruction]) -> float:
         return 0 if name in fused else sum(seconds(each) for each in body if part_of(each) == part)
@@ -118,6 +132,11 @@ def _arithmetic_seconds(call: Instruction) -> float:
         summed = re.findall(r"\d+", re.search(r'"lhs_contracting_dimensions":\[(.*?)\]', call.attributes)[1])
         terms = math.prod(_dims(call.operands[0])[int(dim)] for dim in summed)
         return 2 * terms * math.prod(_dims(call)) / MATMUL_FLOPS_PER_S
+    if "meshcut_grouped" in call.attributes:  # This counts the empty tiles too, which the kernel skips.
+        return 2 * math.prod(_dims(call.operands[0])) * _dims(call)[-1] / MATMUL_FLOPS_PER_S
+    if found := re.search("meshcut_attention_(forward|queries|keys)", call.attributes):  # A causal mask is assumed.
+        q, k, matmuls = {"forward": (1, 2, 2), "queries": (1, 3, 5), "keys": (3, 1, 4)}[found[1]]
+        return matmuls * math.prod(_dims(call.operands[q])) * _dims(call.operands[k])[1] / ATTENTION_FLOPS_PER_S
     if "__cudnn$fmha" in call.attributes:
         # A causal mask halves each matmul. The forward pass has two, and the backward pass five.
         queries, keys = math.prod(_dims(call.operands[0])), _dims(call.operands[1])[1]
@@ -128,27 +147,6 @@ def _arithmetic_seconds(call: Instruction) -> float:
 
 def _dims(instruction: Instruction) -> list[int]:
     return [int(size) for size in hlo_traffic.ARRAY.search(instruction.shape)[3].split(",") if size]
-
-
-def _fusion_bytes(body: list[Instruction]) -> int:
-    """Returns what a fusion reads and writes. A slice, or an update in place, touches only its own part of an array."""
-
-    def read(array: Instruction) -> int:
-        return min(array.bytes(), sum(read_by(user, array) for user in array.users))
-
-    def read_by(user: Instruction, array: Instruction) -> int:
-        if user.opcode == "bitcast":
-            return read(user) if user.users else user.bytes()
-        if user.opcode == "dynamic-update-slice" and user.operands[0] is array:
-            return 0
-        return user.bytes() if user.opcode in ("slice", "dynamic-slice") else array.bytes()
-
-    def written(result: Instruction) -> int:
-        if result.opcode in ("tuple", "bitcast"):
-            return sum(map(written, result.operands))
-        return (result.operands[1] if result.opcode == "dynamic-update-slice" else result).bytes()
-
-    return sum(read(each) for each in body if each.opcode == "parameter") + written(body[-1])
 
 
 def tpu_cycles(hlo: str) -> float:

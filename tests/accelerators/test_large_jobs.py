@@ -25,6 +25,7 @@ def test_no_token_is_multiplied_by_every_expert():
     plan = plan_of("dropless-30b", 1, layers=2, vocab=1024, batch=16)
     copies_bytes = 2 * 128 * (8 * 4096) * 2048  # What XLA's own lowering makes of one device's rows.
     assert plan.compiled.peak_bytes < copies_bytes / 2
+    assert "grouped" in plan.compiled.bundle.numerics["gpu kernels"]
 
 
 def test_xla_compiles_the_layers_inside_microbatches_only_once():

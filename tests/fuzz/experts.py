@@ -81,7 +81,9 @@ def run_seed(seed):
         got, wanted = on_one_device(graph), on_one_device(written)
     else:
         problem = partitioned.problem_for(rewrite_at_random(graph, rng)[0], rng.choice(MESHES), None, None)
-        got = partitioned.run_poisoned(mixtures.with_split_blocks(problem, rng), leaves)
+        program = mixtures.with_split_blocks(problem, rng)
+        with mixtures.running_by(rng.choice(mixtures.GROUPINGS), rng.choice(mixtures.LENDINGS)):
+            got = partitioned.run_poisoned(program, leaves)
         wanted = partitioned.run_on_one_device(mixture, given)
     partitioned.assert_all_close(got, wanted, 1e-3, f"seed {seed}, {mixture}")
     return "routed"

@@ -7,7 +7,7 @@ from jax.sharding import PartitionSpec as P
 
 import meshcut
 
-EXPERTS, WIDTH, HIDDEN, TOKENS = 7, 64, 512, 90
+EXPERTS, WIDTH, HIDDEN, TOKENS = 7, 512, 1024, 180
 FAVOURS = np.float32([[0] * EXPERTS, [0.2, -1, 0.1, 0, -1, 0, 0], [0, 0, 0, 0, 1, 2, 0]])
 
 

@@ -1,14 +1,19 @@
 """Mixtures of experts that sort their tokens, in the ways that people write them, and near misses of those."""
 
+import contextlib
 from dataclasses import dataclass
+from unittest import mock
 
 import jax
 import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
+from meshcut.backends.jax.transfers import ShardMapCollectives
 from meshcut.hardware.target import Target
+from meshcut.rules.ops import routed
 from meshcut.rules.rounding import name_of
+from meshcut.rules.routing import grouping
 from meshcut.spmd.lowering import lower
 from tests.support.strategies import random_strategies
 
@@ -147,6 +152,38 @@ def with_split_blocks(problem, rng, split=lambda node, drawn: drawn):
     """Returns a program that splits only the expert blocks, each as `split(node, a random strategy)` says."""
     strategies = [tuple(each or () for each in node.required) for node in problem.nodes]
     for number, (node, drawn) in enumerate(zip(problem.nodes, random_strategies(problem, rng), strict=True)):
-        if node.op and name_of(node.op) == "expert_block":
+        if node.op and name_of(node.op) in ("expert_block", "ragged_dot_general"):
             strategies[number] = split(node, drawn)
     return lower(problem.sharded(strategies, Target()), False)
+
+
+GROUPINGS = ("loop", "grouped", "ragged_dot_general")
+LENDINGS = (0.0, 20.0, 1e9)
+"""What lending an expert costs, in rows: so little that every overflow is lent, something, and too much."""
+
+
+def _grouped(x, other, sizes, is_transposed, dtype):
+    """Stands in for the GPUs' kernel."""
+    groups, x, other = (jnp.cumsum(sizes) <= jnp.arange(len(x))[:, None]).sum(1), x.astype("f"), other.astype("f")
+    if other.ndim == 2:
+        return jax.ops.segment_sum(x[:, :, None] * other[:, None], groups, len(sizes)).astype(dtype)
+    matrices = (other.mT if is_transposed else other)[groups]
+    return jnp.where((groups < len(sizes))[:, None], (x[:, :, None] * matrices).sum(1), 0).astype(dtype)
+
+
+def _ragged(x, other, sizes, ragged_dot_dimension_numbers, preferred_element_type, **_):
+    (_, summed), _ = ragged_dot_dimension_numbers.dot_dimension_numbers
+    return _grouped(x, other, sizes, summed == (2,), preferred_element_type)
+
+
+@contextlib.contextmanager
+def running_by(kernel, lending_rows):
+    """Makes virtual meshes group rows in one of the `GROUPINGS`, in tiles of four, and lend experts at this price."""
+    offered = {"grouped": _grouped, "ragged_dot_general": _ragged}.get(kernel)
+    usual = ShardMapCollectives.kernel
+    with (
+        mock.patch.object(ShardMapCollectives, "kernel", lambda *call: offered if call[1] == kernel else usual(*call)),
+        mock.patch.multiple(routed, suits_kernel=lambda _: True, _lending_rows=lambda _: lending_rows),
+        mock.patch.object(grouping, "ALIGNED_ROWS", 4),
+    ):
+        yield

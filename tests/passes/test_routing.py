@@ -1,6 +1,7 @@
 """Mixtures of experts lose their sort wherever that is safe, and give the same answers under any routing and split."""
 
 import random
+from unittest import mock
 
 import jax
 import jax.numpy as jnp
@@ -19,13 +20,20 @@ from meshcut.passes import (
 )
 from meshcut.passes.routing import still_sorted
 from meshcut.rules.rounding import name_of
+from meshcut.rules.routing.exchange import Exchange
 from meshcut.sharding import Kind, Mesh
 from meshcut.spmd.program import Compute
 from tests.fuzz import experts
 from tests.passes import mixtures
 from tests.passes.mixtures import Mixture, arguments
 from tests.passes.support import as_written, draw
-from tests.support.partitioned import QUICK_COMPILE, assert_all_close, problem_for, run_on_one_device, run_poisoned
+from tests.support.partitioned import (
+    QUICK_COMPILE,
+    assert_all_close,
+    problem_for,
+    run_on_one_device,
+    run_poisoned,
+)
 
 MESH = {"x": 3, "y": 2}
 SPELLINGS = [
@@ -127,7 +135,10 @@ def along(dim):
     return split
 
 
-def test_all_to_alls_drop_no_token_however_uneven_the_routing():
+@pytest.mark.parametrize(
+    ("grouping", "lending"), list(zip(mixtures.GROUPINGS * 2, sorted(mixtures.LENDINGS * 2), strict=True))
+)
+def test_all_to_alls_drop_no_token_however_uneven_the_routing(grouping, lending):
     mixture = Mixture(is_checkpointed=True)
     program = program_of(routed(mixture, arguments(length=40)), split=along(0))
     sent = {each.kind for step in program.main.instructions if isinstance(step, Compute) for each, _ in step.transfers}
@@ -137,7 +148,32 @@ def test_all_to_alls_drop_no_token_however_uneven_the_routing():
         given = arguments(favour, length=40)
         wanted = run_on_one_device(mixture, given)
         assert (wanted[1] == 0).sum() == empty
-        assert_all_close(on_the_mesh(*jax.tree.leaves(given)), wanted, 1e-4, str(favour))
+        with mixtures.running_by(grouping, lending):
+            assert_all_close(on_the_mesh(*jax.tree.leaves(given)), wanted, 1e-4, str(favour))
+
+
+def test_only_a_busy_expert_is_lent_and_its_rows_keep_their_bits(monkeypatch):
+    def layer(w, x, chosen):
+        chosen = jnp.clip(chosen, 0, 11)
+        order, sizes = jnp.argsort(chosen), jnp.bincount(chosen, length=12)
+        return jax.lax.ragged_dot(x[order], w, sizes)[jnp.argsort(order)]
+
+    def choose(*given, usual=Exchange._choose):
+        lent, trips = usual(*given)
+        jax.debug.callback(lambda lent, trips: made.add((int(lent[0]), *trips.tolist())), lent, trips)
+        return lent, trips
+
+    monkeypatch.setattr(Exchange, "_choose", choose)
+    made, even = set(), np.arange(576, dtype="i") % 12
+    w, x, skewed = draw(12, 16, 16), np.tile(draw(12, 16), (48, 1)), np.where(even < 3, 7, even).astype("i")
+    on_the_mesh = VirtualMesh(program_of(routed(layer, (w, x, even)), split=along(0)), poison_padding, QUICK_COMPILE)
+    (sent,) = on_the_mesh(w, x, even)
+    assert made == {(-1, 0, 0)}
+    made.clear()
+    (kept,) = on_the_mesh(w, x, skewed)
+    assert made == {(7, 1, 0)}
+    np.testing.assert_array_equal(kept[even >= 3], sent[even >= 3])
+    assert_all_close([kept], run_on_one_device(layer, (w, x, skewed)), 1e-5, "")
 
 
 def gated(weights, x, chosen):
@@ -151,13 +187,27 @@ def gated(weights, x, chosen):
 
 
 @pytest.mark.parametrize("dim", range(3))
-def test_bfloat16_along_each_dimension_with_experts_that_do_not_exist(dim):
+@pytest.mark.parametrize("grouping", mixtures.GROUPINGS[:2])
+def test_bfloat16_along_each_dimension_with_experts_that_do_not_exist(dim, grouping):
     weights = [draw(5, 7, 11), draw(5, 11, 7).mT, draw(5, 11, 7)[::-1]]
     given = (
         *jax.tree.map(lambda x: x.astype(jnp.bfloat16), (weights, draw(50, 7))),
         np.arange(50, dtype="i") ** 2 % 9 - 1,
     )
-    assert_same(program_of(routed(gated, given), split=along(dim)), gated, given, rtol=0.03)
+    with mixtures.running_by(grouping, 0):
+        assert_same(program_of(routed(gated, given), split=along(dim)), gated, given, rtol=0.03)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_mixture_that_keeps_its_sort_gets_the_grouped_kernel_too(seed):
+    weights = [draw(5, 7, 11), draw(5, 11, 7).mT, draw(5, 11, 7)[::-1]]
+    given = *jax.tree.map(lambda x: x.astype(jnp.bfloat16), (weights, draw(50, 7))), np.arange(50, dtype="i") ** 2 % 7
+    program = mixtures.with_split_blocks(
+        problem_for(as_written(gated, *given).graph, MESH, None, None), random.Random(seed)
+    )
+    with mock.patch.object(mixtures, "_grouped", wraps=mixtures._grouped) as kernel, mixtures.running_by("grouped", 0):
+        assert_same(program, gated, given, rtol=0.03)
+    assert kernel.call_count == sum(name == "ragged_dot_general" for name in names(as_written(gated, *given).graph))
 
 
 @pytest.mark.parametrize("seed", range(1, 8))

@@ -1,4 +1,4 @@
-"""Runs the attention kernels for Hopper GPUs on a CPU, with NumPy arrays for their memory.
+"""Runs the kernels for Hopper GPUs on a CPU, with NumPy arrays for their memory.
 
 Everything asynchronous happens as badly as the hardware may let it. A copy spoils its target at once, and fills it only
 when somebody has waited for it. A matmul reads its operands only when it is awaited. Whenever a warpgroup signals a
@@ -16,7 +16,7 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-from meshcut.backends.accelerator.kernels import hopper_attention, hopper_sweep
+from meshcut.backends.accelerator.kernels import grouped, hopper_attention, hopper_sweep
 
 SHARED_BYTES = 227 << 10
 
@@ -70,7 +70,7 @@ class _Barrier:
 
     def wait(self):
         while self.arrivals // self.needed == self.seen[_warpgroup()]:
-            _warpgroup().parent.switch(False)
+            _warpgroup().parent.switch(vars(_warpgroup()).pop("has_copied", False))
         self.seen[_warpgroup()] += 1
         assert self.arrivals // self.needed == self.seen[_warpgroup()], "a barrier went on to a further phase"
         while self.copies:
@@ -84,11 +84,18 @@ _warpgroup = greenlet.getcurrent
 def _copy(source, target, barrier):
     target.array[...] = np.nan
     barrier.copies.append((source, target))
-    barrier.arrive()
+    barrier.arrivals += 1
+    _warpgroup().has_copied = True  # It keeps its turn, so it fetches as far ahead as its barriers let it.
 
 
-def _await_matmuls(_):
-    while _warpgroup().matmuls:
+def _await_stores(pending, **_):
+    while len(_warpgroup().stores) > pending:
+        source, target = _warpgroup().stores.pop(0)
+        target[...] = source[...]
+
+
+def _await_matmuls(pending):
+    while len(_warpgroup().matmuls) > pending:
         sums, left, right = _warpgroup().matmuls.pop(0)
         assert left.dtype == right.dtype == jnp.bfloat16
         with np.errstate(
@@ -104,7 +111,7 @@ def _kernel(body, out_type, scratch_types, grid, num_threads, **_):
         assert sum(each.array.nbytes for each in jax.tree.leaves(scratch) if isinstance(each, Ref)) < SHARED_BYTES
         groups = [greenlet.greenlet(lambda: body(*refs, *scratch) or True) for _ in range(num_threads)]
         for number, group in enumerate(groups):
-            group.matmuls, group.place = [], {"program": program, "group": number}
+            group.matmuls, group.stores, group.place = [], [], {"program": program, "group": number}
         while not all(group.dead for group in groups):
             assert any([group.switch() for group in groups if not group.dead]), "the warpgroups wait for each other"
 
@@ -131,6 +138,9 @@ STAND_INS = {
     "barrier_arrive": _Barrier.arrive,
     "barrier_wait": _Barrier.wait,
     "copy_gmem_to_smem": _copy,
+    "copy_smem_to_gmem": lambda *ends: _warpgroup().stores.append(ends),
+    "wait_smem_to_gmem": _await_stores,
+    "commit_smem": lambda: None,
     "wgmma": lambda *operands: _warpgroup().matmuls.append(operands),
     "wgmma_wait": _await_matmuls,
     "load": lambda ref, *_, **__: ref[...],
@@ -139,6 +149,7 @@ STAND_INS = {
     "set_max_registers": lambda *_, **__: None,
 }
 _CONTROL = SimpleNamespace(
+    cdiv=lambda size, unit: -(-size // unit),
     ds=lambda start, size: slice(int(start), int(start) + size),
     when=lambda holds: lambda body: body() if holds else None,
     loop=lambda start, end: lambda body: [body(np.int32(step)) for step in range(start, end)],
@@ -148,11 +159,13 @@ _CONTROL = SimpleNamespace(
 
 @contextlib.contextmanager
 def emulated():
-    """In this context, the functions of hopper_attention.py run eagerly on the CPU."""
+    """In this context, the functions of hopper_attention.py and grouped.py run eagerly on the CPU."""
     with (
         mock.patch.multiple(hopper_sweep.plgpu, **STAND_INS),
         mock.patch.object(hopper_sweep, "pl", _CONTROL),
         mock.patch.object(hopper_attention, "pl", _CONTROL),
+        mock.patch.object(grouped, "pl", _CONTROL),
+        mock.patch.object(grouped, "_launch", grouped._launch.__wrapped__),
         mock.patch.object(lax, "axis_index", lambda name: np.int32(_warpgroup().place[name])),
     ):
         yield

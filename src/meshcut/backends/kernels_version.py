@@ -6,3 +6,5 @@ KERNELS_VERSION = "8"
 A run from before is then resumed only with `--allow-change numerics`. tests/backends/test_cpu_golden_digests.py fails
 if the kernels' results change while this does not.
 """
+ACCELERATOR_KERNELS_VERSION = f"{KERNELS_VERSION}.1"
+"""Raise its last part for a change that leaves the bits on CPUs as they are."""

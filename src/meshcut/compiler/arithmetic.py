@@ -14,7 +14,7 @@ from meshcut.ir.fingerprint import signature
 from meshcut.passes import FuseAttention, MergeRowSlices, Reroll, RouteExperts
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.rules import rule_for
-from meshcut.rules.routing.grouping import HEADROOM
+from meshcut.rules.ops.routed import routed_work
 from meshcut.rules.routing.operation import ROUTED
 from meshcut.spmd.timeline import Lane
 
@@ -57,7 +57,7 @@ def arithmetic(function: PlannedFunction) -> Arithmetic:
 
 def _seconds(op: Op, work: Work, target: Target) -> float:
     """Returns an operation's time. A routed matmul will run in tiles, whose spare rows cost time too."""
-    return target.seconds(work) * (HEADROOM if op.name in ROUTED else 1)
+    return target.seconds(routed_work([op]) if op.name in ROUTED else work)
 
 
 def seconds_by_line(region: Region, target: Target, known: dict[Hashable, float]) -> defaultdict[str, float]:

@@ -19,15 +19,19 @@ RESERVED_GROUPS = 4
 """The number of communicators that a GPU's `reserved_bytes` has room for."""
 ATTENTION_KERNELS = ("auto", "cudnn", "exact", "loop")
 """The values of `Target.attention`."""
+KERNEL_HEADROOM, LOOP_HEADROOM = 9 / 8, 5 / 4
+"""The rows that an expert block is priced for, as a multiple of an even share, with the grouped kernel and without."""
 
 
 class WorkKind(enum.Enum):
-    """A unit in which work is counted. Each value names a field of `WorkCosts`."""
+    """A unit in which work is counted. Most values name a field of `WorkCosts`."""
 
     FLOP = "flop"
     """One multiplication or addition in a matmul, a convolution or a similar dense kernel."""
     FLOAT8_FLOP = "float8_flop"
     """A flop of a matmul whose operands are both 8-bit floats."""
+    GROUPED_FLOP = "grouped_flop"
+    """A flop of a routed matmul that the grouped kernel can take. It is priced as a flop, with a block's headroom."""
     ATTENTION = "attention"
     """One flop of the matmuls in fused attention, with its share of the softmax."""
     CUDNN_ATTENTION = "cudnn_attention"
@@ -274,9 +278,16 @@ class Target:
         """Returns the time that one device would take to do all of `work`."""
         gpu = self.accelerator and self.accelerator.gpu
         kind = work.choice.kind_on(self) if gpu and work.choice else work.kind
+        if kind is WorkKind.GROUPED_FLOP:
+            return self.seconds(Work(work.amount * (KERNEL_HEADROOM if self.may_use("grouped") else LOOP_HEADROOM)))
         if kind is WorkKind.FLOAT8_FLOP and not (gpu and gpu.has_float8):
             kind = WorkKind.FLOP
         return work.amount * getattr(self.work_costs, kind.value) / self.flops_per_s
+
+    def flops_per_sent_byte(self, mesh: Mesh, sub_axes: SubAxes) -> float:
+        """Returns the flops that take as long as sending one byte along these sub-axes."""
+        link = self.inside if {*sub_axes} <= {*self.inside_sub_axes(mesh)} else self.between
+        return self.flops_per_s / link.bytes_per_s
 
     def has_slow_links(self, mesh: Mesh) -> bool:
         """Returns whether the mesh spans machines whose links differ from those inside a machine."""

@@ -102,7 +102,9 @@ class _BodyWriter:
         operands = self.obtain_operands(op, [port.sharding(strategy) for port in rule.ports[: len(op.operands)]])
         work_s = self.sharded.target.seconds(rule.work) / self.sharded.mesh.size
         instruction = Compute(operands, self.define(op.results), op.source, op, rule, strategy, work_s)
-        if any(sub_axes and factor.comm_fraction for factor, sub_axes in zip(rule.factors, strategy, strict=False)):
+        splits = zip(rule.factors, strategy, strict=False)
+        if sending := tuple(each for factor, sub_axes in splits if factor.comm_fraction for each in sub_axes):
+            instruction.flops_per_sent_byte = self.sharded.target.flops_per_sent_byte(self.sharded.mesh, sending)
             instruction.transfers = _transfers_of(instruction)
         self.instructions.append(instruction)
 
@@ -150,7 +152,7 @@ def _transfers_of(instruction: Compute) -> list[TypedTransfer]:
 
     def run(device: jax.Array, *blocks: jax.Array) -> list[jax.Array]:
         context = ShardContext(instruction.op, instruction.rule, instruction.strategy, device, record, lambda _: None)
-        return context.run(blocks)
+        return replace(context, flops_per_sent_byte=instruction.flops_per_sent_byte).run(blocks)
 
     blocks = [jax.ShapeDtypeStruct(*operand.block_type) for operand in instruction.operands]
     jax.eval_shape(run, jax.ShapeDtypeStruct((), np.int32), *blocks)

@@ -78,6 +78,8 @@ class Compute:
     """Another way to do that communication, which a backend with streams takes (overlap/queues.py)."""
     handover: "Handover | None" = None
     """Set on a hop that a backend may split in two, and on the instruction that needs what the hop brings."""
+    flops_per_sent_byte: float = 1.0
+    """The arithmetic that takes as long as one byte of the rule's own communication."""
 
     @property
     def buckets(self) -> list[list[TypedTransfer]]:
@@ -338,7 +340,8 @@ def program_hash(program: Program) -> str:
                 return instruction.results[0].value.constant
             case Compute(op=op, rule=rule, strategy=strategy, stream=stream):
                 slabs = [stream.slabs] if stream else []
-                return op, hash_of(strategy), *slabs, *users_code_under(op, rule, strategy)
+                lending = [instruction.flops_per_sent_byte] if instruction.transfers and "block" in op.params else []
+                return op, hash_of(strategy), *slabs, *lending, *users_code_under(op, rule, strategy)
             case Control():
                 return instruction.op.attributes, [describe_body(body) for body in instruction.bodies]
             case Stream():

@@ -21,7 +21,7 @@ from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.memory import idle_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
 from meshcut.backends.jax import traffic
-from meshcut.backends.kernels_version import KERNELS_VERSION
+from meshcut.backends.kernels_version import ACCELERATOR_KERNELS_VERSION
 from meshcut.errors import BadInput
 from meshcut.hardware.target import Target
 from meshcut.system.threads import in_background
@@ -52,7 +52,7 @@ class AcceleratorPlatform:
     def detect_numerics(self) -> dict[str, str]:
         return {
             "device": self._accelerator.name,
-            "kernels": KERNELS_VERSION,
+            "kernels": ACCELERATOR_KERNELS_VERSION,
             "jaxlib": metadata.version("jaxlib"),
             "compiler": compiler.compiler_version(self._target),
         }

@@ -61,6 +61,7 @@ def note_work(module: ir.Module) -> None:
 
     def visit(parent: ir.Operation) -> None:
         notable = (op for op in inside(parent) if op.name in (*_OPAQUE, "func.call") or len(op.regions))
+        notable = (op for op in notable if op.name != "stablehlo.reduce_window")  # JAX gives a cumsum no scope.
         for scope, ops in groupby(notable, _scope_of):  # An unrolled loop has each scope twice, with a report between.
             if scope:
                 for op in (sharing := kernels(list(ops))):
@@ -138,7 +139,7 @@ def replay(text: str, target: Target, devices: int) -> dict[str, float]:
             body_of = computations[each.callees("calls")[0]]
             if any(inner.opcode == "custom-call" for inner in body_of):
                 return dict(run(each.callees("calls")[0]))
-            return {"other kernels": _fusion_bytes(body_of) / target.memory_bytes_per_s + KERNEL_S}
+            return {"other kernels": fusion_bytes(body_of) / target.memory_bytes_per_s + KERNEL_S}
         if each.opcode not in _KERNELS or _NO_KERNEL.search(each.attributes.partition("metadata=")[0]):
             return {}
         moved_bytes = sum(array.bytes() for array in (each, *each.operands))
@@ -178,7 +179,7 @@ def _collective(start: Instruction, target: Target, devices: int) -> tuple[str, 
     return f"{WAITING} {kind} {'between' if leaving_bytes else 'inside'} machines", seconds + slowest.latency_s
 
 
-def _fusion_bytes(body: list[Instruction]) -> int:
+def fusion_bytes(body: list[Instruction]) -> int:
     """Returns what a fusion reads and writes. A slice, a gather or an update in place touches only its own rows."""
 
     @cache

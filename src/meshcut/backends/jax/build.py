@@ -17,6 +17,7 @@ from meshcut.backends.jax.reports import Reports
 from meshcut.backends.jax.tiled import TiledCollectives
 from meshcut.backends.jax.transfers import ShardMapCollectives
 from meshcut.hardware.target import Target
+from meshcut.rules.helpers.row_sums import ADD_ROWS, add_rows
 from meshcut.sharding import Mesh
 
 GLOO_COPIES = 2
@@ -32,6 +33,8 @@ def collectives_for(
         collectives = TiledCollectives(mesh, target, platform_name, over_gloo, checksums)
         if platform_name == "tpu":  # XLA has a kernel for this on TPUs alone.
             collectives.kernels = {"ragged_dot_general": jax.lax.ragged_dot_general}
+        elif target.platform == "cuda":
+            collectives.kernels = {ADD_ROWS: add_rows}
         return collectives
     return ShardMapCollectives(mesh, platform_name, checksums)
 

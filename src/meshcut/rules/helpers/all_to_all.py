@@ -108,7 +108,7 @@ class LocalAccess:
         """Returns each lookup's row, or zeros if this device does not serve it."""
         return where_rows(self.wanted, self.lookups.read(table, self.lookups.addresses(self.wanted)), 0)
 
-    def merge(self, rows: jax.Array, method: str) -> jax.Array:
+    def merge(self, rows: jax.Array, scatter: Callable[..., jax.Array]) -> jax.Array:
         """Returns the updates unchanged, since duplicates cost nothing when they do not travel."""
         return rows
 
@@ -151,10 +151,11 @@ class RemoteAccess:
         rows = self._reply(self.buckets, balanced, lax.broadcast(zeros, self.representatives.shape))
         return rows[self.representatives]
 
-    def merge(self, rows: jax.Array, method: str) -> jax.Array:
-        """Combines each update into its representative's, with the named method of `x.at[i]`, such as "add"."""
+    def merge(self, rows: jax.Array, scatter: Callable[..., jax.Array]) -> jax.Array:
+        """Combines each update into its representative's, with a scatter such as `lax.scatter_add`."""
         others = jnp.where(self.representatives == jnp.arange(len(rows)), len(rows), self.representatives)
-        return getattr(rows.at[others], method)(rows, mode="drop")
+        numbers = lax.ScatterDimensionNumbers(tuple(range(1, rows.ndim)), (0,), (0,))
+        return scatter(rows, others[:, None], rows, numbers, mode="drop")
 
     def write(self, write: Callable[..., Any], state: Any, *per_lookup: jax.Array) -> Any:
         """Delivers the representatives' entries of the `per_lookup` arrays to their owners, and returns the last state.

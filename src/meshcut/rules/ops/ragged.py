@@ -23,7 +23,12 @@ from meshcut.rules.context import ShardContext, ShardInfo
 from meshcut.rules.factors import Factor, Rule, parallel
 from meshcut.rules.helpers.groups import DeviceGroup
 from meshcut.rules.registry import decomposition, rule
+from meshcut.rules.routing.grouping import by_aligned_tiles
+from meshcut.rules.routing.operation import alone, suits_kernel
 from meshcut.sharding import ReduceOp, ceil_div
+
+_PLAIN, _TRANSPOSED, _OUTER = (2, 3, 1, 1, 0, 0), (2, 3, 1, 2, 0, 0), (2, 2, 0, 0, 0)
+"""The forms of `lax.ragged_dot` and its gradients: two ranks, and the summed, the ragged and the groups' dimensions."""
 
 
 @decomposition("ragged_dot_general")
@@ -60,18 +65,31 @@ def ragged_dot(op: Op) -> Rule:
         devices = DeviceGroup(context, context.sub_axes(groups))
         skipped, sizes = _own_groups(sizes, context.operand(0), row_dim, devices)
         if devices.size == 1:
-            return context.apply(lhs, rhs, sizes)
+            return _multiply(context, lhs, rhs, sizes)
         # The first group must begin at the first row, so rows of earlier devices' groups go round to the end.
         lhs = _rotate(lhs, skipped, row_dim)
         if contracts_rows:
-            return context.apply(lhs, _rotate(rhs, skipped, right.index(rows)), sizes)
-        return _rotate(context.apply(lhs, rhs, sizes), lhs.shape[row_dim] - skipped, result.index(rows))
+            return _multiply(context, lhs, _rotate(rhs, skipped, right.index(rows)), sizes)
+        return _rotate(_multiply(context, lhs, rhs, sizes), lhs.shape[row_dim] - skipped, result.index(rows))
 
     columns = [size for size, factor in zip(op.operands[1].shape, right, strict=True) if factor not in (*left, groups)]
     flops = 2 * op.operands[0].type.size * math.prod(columns)
     return Rule(
         [left, right, [None]], [result], ReduceOp.SUM, work=Work(flops), lower=lower, keeps_operands_narrow=True
     )
+
+
+def _multiply(context: ShardContext, x: jax.Array, other: jax.Array, sizes: jax.Array) -> Any:
+    """Applies the operation to blocks. XLA's own lowering for GPUs would multiply each row by every group's matrix."""
+    op, kernel = context.op, context.kernel("grouped")
+    numbers = op.params["ragged_dot_dimension_numbers"]
+    summed, (batch, _) = numbers.dot_dimension_numbers
+    form = (x.ndim, other.ndim, *summed[0], *summed[1], *numbers.lhs_ragged_dimensions, *numbers.rhs_group_dimensions)
+    if not (kernel and suits_kernel(op) and form in (_PLAIN, _TRANSPOSED, _OUTER)) or batch:
+        return context.apply(x, other, sizes)
+    groups = jnp.sum(jnp.cumsum(sizes) <= lax.iota(sizes.dtype, len(x))[:, None], axis=1, dtype=jnp.int32)
+    params = {"count": len(sizes), "preferred_element_type": op.results[0].dtype, "is_transposed": form == _TRANSPOSED}
+    return alone(x, other, groups, partial(by_aligned_tiles, kernel), **params)
 
 
 def _rotate(block: jax.Array, first: jax.Array, dim: int) -> jax.Array:

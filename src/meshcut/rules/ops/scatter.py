@@ -25,6 +25,7 @@ from meshcut.rules.factors import Factor, Rule
 from meshcut.rules.helpers.addressing import Addressing, Lookups, on_key_data, where_rows
 from meshcut.rules.helpers.all_to_all import LocalAccess, LookupFactors, RemoteAccess
 from meshcut.rules.helpers.groups import DeviceGroup
+from meshcut.rules.helpers.row_sums import ADD_ROWS
 from meshcut.rules.registry import decomposition, rule
 from meshcut.sharding import ReduceOp
 
@@ -37,21 +38,22 @@ class _Kind(NamedTuple):
     """Computes an element's new value from its old value and an update."""
     reduce_op: ReduceOp
     """Combines the copies of the table to which different devices have applied their updates."""
-    merge: str = ""
-    """The name of the method of `x.at[i]` that combines several updates into one."""
+    merge: Callable[..., jax.Array] = lax.scatter_add
+    """The scatter that combines several updates into one."""
 
 
 _KINDS = {
     "scatter": _Kind(lax.scatter, lambda old, new: new, ReduceOp.OR),
-    "scatter-add": _Kind(lax.scatter_add, jnp.add, ReduceOp.SUM, "add"),
-    "scatter-sub": _Kind(lax.scatter_sub, jnp.subtract, ReduceOp.SUM, "add"),
-    "scatter-mul": _Kind(lax.scatter_mul, jnp.multiply, ReduceOp.PROD, "multiply"),
-    "scatter-min": _Kind(lax.scatter_min, lax.min, ReduceOp.MIN, "min"),
-    "scatter-max": _Kind(lax.scatter_max, lax.max, ReduceOp.MAX, "max"),
+    "scatter-add": _Kind(lax.scatter_add, jnp.add, ReduceOp.SUM),
+    "scatter-sub": _Kind(lax.scatter_sub, jnp.subtract, ReduceOp.SUM),
+    "scatter-mul": _Kind(lax.scatter_mul, jnp.multiply, ReduceOp.PROD, lax.scatter_mul),
+    "scatter-min": _Kind(lax.scatter_min, lax.min, ReduceOp.MIN, lax.scatter_min),
+    "scatter-max": _Kind(lax.scatter_max, lax.max, ReduceOp.MAX, lax.scatter_max),
 }
 SCATTER_IN_ORDER = {name: f"{name}-in-order" for name in ("scatter-add", "scatter-sub", "scatter-mul")}
 """The name that passes/floats/ties.py gives to a scatter whose updates must be combined in the order of one device."""
 _KINDS |= {ordered: _KINDS[name] for name, ordered in SCATTER_IN_ORDER.items()}
+_LONG_ROW = 8
 _ON_BOOLS = {
     ReduceOp.SUM: ReduceOp.OR,
     ReduceOp.MAX: ReduceOp.OR,
@@ -79,8 +81,9 @@ def scatter(op: Op) -> Rule:
         if writers.sub_axes and not overwrites:
             table = where_rows(context.is_first(writers.sub_axes), table, identity(reduce_op, table.dtype))
         shard = context.operand(2)
-        padded = any(map(shard.is_padded, addressing.free))
-        if addressing.is_local(context.operand(0), shard) and not padded and not (overwrites and writers.sub_axes):
+        add_rows = context.kernel(ADD_ROWS) if _adds_long_rows(op, addressing, updates) else None
+        is_special = any(map(shard.is_padded, addressing.free)) or (overwrites and writers.sub_axes) or add_rows
+        if addressing.is_local(context.operand(0), shard) and not is_special:
             return context.apply(table, indices, updates, indices_are_sorted=False, unique_indices=False)
 
         lookups = Lookups(addressing, context.operand(0), shard, indices)
@@ -88,11 +91,18 @@ def scatter(op: Op) -> Rule:
         if overwrites:
             return _overwrite(writers, access, lookups, table, lookups.to_rows(updates))
         kind = _KINDS[op.name]
-        rows = access.merge(lookups.to_rows(updates), kind.merge)
-        return access.write(partial(lookups.write, kind.scatter), table, rows)
+        rows = access.merge(lookups.to_rows(updates), add_rows or kind.merge)
+        return access.write(partial(lookups.write, add_rows or kind.scatter), table, rows)
 
     linear = [[0, 2]] if reduce_op is ReduceOp.SUM and not is_ordered else []
     return Rule([table_dims, index_dims, update_dims], [table_dims], reduce_op, linear, lower=lower)
+
+
+def _adds_long_rows(op: Op, addressing: Addressing, updates: jax.Array) -> bool:
+    """Returns whether an operation sums floats in rows of a size that is worth a platform's own kernel."""
+    elements = math.prod(updates.shape[dim] for dim in addressing.full_windows.values())
+    is_sum = op.name == "scatter-add" and jnp.issubdtype(updates.dtype, jnp.floating)
+    return is_sum and bool(addressing.looked_up) and _LONG_ROW <= elements < updates.size
 
 
 def _clips(op: Op) -> bool:

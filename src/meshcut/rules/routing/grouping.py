@@ -1,11 +1,13 @@
 """Runs an expert block on one device, by bringing together the rows of each expert.
 
 Where `ragged_dot` has a kernel, as on CPUs and TPUs, the rows are sorted. For a GPU, XLA would multiply every row by
-every expert's matrix. So there a loop takes the rows, one *tile* of one expert at a time. With tiles of 3:
+every expert's matrix. So there the rows are cut into *tiles*, each of one expert. With tiles of 3:
 
     rows of each expert    tiles
     a a a a a a a          a a a | a a a | a - -
     b                      b - -
+
+Meshcut's grouped kernel takes all the tiles at once. Without it, a loop takes one large tile at a time.
 
 No row is dropped, and the memory is the same for every routing. Only the number of tiles varies. All tiles have one
 shape, because a matmul of another shape may sum in another order, and copies of a row must get the same bits.
@@ -21,8 +23,10 @@ import jax.numpy as jnp
 import numpy as np
 from jax import lax
 
-HEADROOM = 1.25
-"""The room in an expert's first two tiles, as a multiple of an even share of the rows. Blocks are priced so."""
+from meshcut.hardware.target import LOOP_HEADROOM
+
+ALIGNED_ROWS = 128
+"""The size of the grouped kernel's tiles."""
 REPEAT = partial(lax.fori_loop, np.int32(0))
 """Runs a loop that does not communicate, so that each device can make its own number of trips."""
 _ALIGNMENT = 8
@@ -74,9 +78,9 @@ class Queues:
         is_filled = (ranks < rows_at(self.lengths, queues)[:, None]).ravel()
         return jnp.where(is_filled, found, len(self.order) + lax.iota(np.int32, len(found)))
 
-    def slot_of_each_row(self, slots: int) -> jax.Array:
-        """Returns where each row is among the first `slots` of all the queues, if it is among them."""
-        return self._numbers * slots + self.places - rows_at(self._starts, self._numbers)
+    def slot_of_each_row(self, firsts: jax.Array) -> jax.Array:
+        """Returns where each row is, if the queues are laid out from these slots on."""
+        return self.places + rows_at(firsts - self._starts, self._numbers)
 
 
 def with_rows(arrays: Arrays, places: jax.Array, rows: Arrays) -> Arrays:
@@ -103,9 +107,46 @@ def by_sorting(ragged_dot: Matmul, code: Code, experts: jax.Array, count: int, r
     return made._replace(rows=[rows_at(x, queues.places) for x in made.rows])
 
 
+def by_aligned_tiles(
+    kernel: Matmul, code: Code, experts: jax.Array, count: int, rows: Arrays, matrices: Arrays
+) -> Made:
+    """Runs a block with the grouped kernel. A row that has no expert may give anything."""
+    queues = Queues(experts, count)
+    tiles = (queues.lengths + ALIGNED_ROWS - 1) // ALIGNED_ROWS
+    firsts = jnp.cumsum(tiles, dtype=np.int32) - tiles
+    numbers = lax.iota(np.int32, max((len(experts) + min(count, len(experts)) * (ALIGNED_ROWS - 1)) // ALIGNED_ROWS, 1))
+    owners = jnp.sum(firsts[1:] <= numbers[:, None], axis=1, dtype=np.int32)
+    chosen = queues.rows(owners, (numbers - rows_at(firsts, owners))[:, None] * ALIGNED_ROWS, ALIGNED_ROWS)
+
+    def matmul(x: jax.Array, other: jax.Array, is_transposed: bool = False, **params: Any) -> jax.Array:
+        dtype = np.dtype(params["preferred_element_type"])
+        return kernel(x, other, tiles * ALIGNED_ROWS, is_transposed=is_transposed, dtype=dtype.name)
+
+    made = _on_slots(code, matmul, chosen, rows, matrices)
+    places = queues.slot_of_each_row(firsts * ALIGNED_ROWS)
+    return made._replace(rows=[rows_at(x, _apart(places, number)) for number, x in enumerate(made.rows)])
+
+
+def _apart(places: jax.Array, number: int) -> jax.Array:
+    """Returns a copy of some places. XLA would else gather all arrays at once, and none could travel meanwhile."""
+    return lax.optimization_barrier(places + number) - number if number else places
+
+
+def _on_slots(code: Code, matmul: Matmul, chosen: jax.Array, rows: Arrays, matrices: Arrays) -> Made:
+    """Runs a block on the rows that `Queues.rows` has named. Each matmul finds zeros in the empty slots."""
+    is_filled = chosen < len(rows[0])
+    copies = [_apart(chosen, number) for number in range(len(rows))]
+    taken = [where_rows(own < len(x), rows_at(x, own)) for x, own in zip(rows, copies, strict=True)]
+
+    def clean(x: jax.Array) -> jax.Array:
+        return x if x.ndim == 3 or any(x is each for each in taken) else where_rows(is_filled, x)
+
+    return code(lambda x, other, **params: matmul(clean(x), clean(other), **params), taken, matrices)
+
+
 def tile_for(share: float) -> int:
     """Returns the size of the tiles if an expert's even share is this many rows."""
-    return slots_for(HEADROOM * share / 2)
+    return slots_for(LOOP_HEADROOM * share / 2)
 
 
 def by_tiles(
@@ -126,13 +167,7 @@ def by_tiles(
         expert = jnp.sum(ends[:-1] <= number, dtype=np.int32)
         own = partial(lax.dynamic_slice_in_dim, start_index=expert, slice_size=1, allow_negative_indices=False)
         chosen = queues.rows(expert[None], (number - own(ends) + own(tiles)) * size, size)
-        is_filled = chosen < len(experts)
-        taken = [where_rows(is_filled, rows_at(x, chosen)) for x in rows]
-
-        def clean(x: jax.Array) -> jax.Array:
-            return x if any(x is each for each in taken) else where_rows(is_filled, x)
-
-        new = code(partial(_matmul_of_tile, clean), taken, list(map(own, matrices)))
+        new = _on_slots(code, _matmul_of_tile, chosen, rows, list(map(own, matrices)))
         made = made or Made(_zeros(len(experts), new.rows), _zeros(count, new.sums))
         pairs = zip(made.sums, new.sums, strict=True)
         sums = [lax.dynamic_update_slice_in_dim(total, own(total) + term, expert, 0) for total, term in pairs]
@@ -147,13 +182,8 @@ def _zeros(length: int, like: Arrays) -> Arrays:
 
 
 def _matmul_of_tile(
-    clean: Callable[[jax.Array], jax.Array],
-    x: jax.Array,
-    other: jax.Array,
-    is_transposed: bool = False,
-    count: int = 0,
-    **params: Any,
+    x: jax.Array, other: jax.Array, is_transposed: bool = False, count: int = 0, **params: Any
 ) -> jax.Array:
     if other.ndim == 2:
-        return lax.dot_general(clean(x), clean(other), (((0,), (0,)), ((), ())), **params)[None]
-    return lax.dot_general(clean(x), other[0], (((1,), (int(is_transposed),)), ((), ())), **params)
+        return lax.dot_general(x, other, (((0,), (0,)), ((), ())), **params)[None]
+    return lax.dot_general(x, other[0], (((1,), (int(is_transposed),)), ((), ())), **params)

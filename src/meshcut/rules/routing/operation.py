@@ -17,11 +17,17 @@ from jax.core import ShapedArray
 from jax.extend.core import Primitive
 from jax.interpreters import mlir
 
-from meshcut.ir import ArrayType
+from meshcut.ir import ArrayType, Op
 from meshcut.rules.routing.grouping import Arrays, Made, Matmul, by_tiles, where_rows
 
 routed_dot_p, routed_outer_p = Primitive("routed_dot"), Primitive("routed_outer")
 ROUTED = (routed_dot_p.name, routed_outer_p.name)
+
+
+def suits_kernel(matmul: Op) -> bool:
+    """Returns whether the grouped kernel for GPUs takes the types of a routed or a ragged matmul."""
+    left, right, result = (each.dtype.name for each in (*matmul.operands[:2], *matmul.results))
+    return left == right and left in ("bfloat16", "float16") and result in (left, "float32")
 
 
 def alone(

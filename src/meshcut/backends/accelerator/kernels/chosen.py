@@ -26,7 +26,8 @@ _DOCUMENT = 700
 
 def kernels_for(target: Target) -> dict[str, Callable[..., Any]]:
     """Returns the functions that replace some primitives on the target's GPUs, by the primitives' names."""
-    return {"attention": partial(_attention, target, False), "attention_backward": partial(_attention, target, True)}
+    kernels = {"attention": partial(_attention, target, False), "attention_backward": partial(_attention, target, True)}
+    return kernels | ({"grouped": partial(_grouped, target)} if target.may_use("grouped") else {})
 
 
 class InProcessGpuKernels:
@@ -36,6 +37,15 @@ class InProcessGpuKernels:
 
     def rewrite(self, module: ir.Module) -> int:
         return 0  # A real GPU's compiler counts cuDNN's workspace itself.
+
+
+def _grouped(target: Target, x: Array, other: Array, sizes: Array, is_transposed: bool, dtype: str) -> Array:
+    from meshcut.backends.accelerator.kernels import grouped
+
+    assert target.accelerator and target.accelerator.gpu
+    form = grouped.Form(is_transposed, dtype, target.accelerator.gpu.multiprocessors)
+    note_use("grouped", grouped.both_ways, (x, other, sizes), form)
+    return grouped.grouped_matmul(x, other, sizes, form)
 
 
 def _attention(target: Target, is_backward: bool, *operands: Array, form: Form, **params: Any) -> Any:
