@@ -86,6 +86,6 @@ def test_no_child_python_imports_from_the_current_directory():
 def test_each_library_has_a_lower_bound_that_the_tests_run_on():
     pins = (Requirement(line) for line in (ROOT / "constraints-lowest.txt").read_text().splitlines() if "==" in line)
     lowest = {canonicalize_name(pin.name): Version(next(iter(pin.specifier)).version) for pin in pins}
-    for each in map(Requirement, PROJECT["dependencies"] + extras("cuda", "tpu", "dev", "dev-torch")):
+    for each in map(Requirement, PROJECT["dependencies"] + extras("cuda", "tpu", "dev", "dev-torch", "dev-float8")):
         bounds = [Version(part.version) for part in each.specifier if part.operator in (">=", "==")]
         assert each.marker or bounds == [lowest.get(canonicalize_name(each.name))], each

@@ -6,8 +6,10 @@
 """
 
 import math
+import sys
 from dataclasses import dataclass, replace
 from functools import partial
+from pathlib import Path
 
 import jax
 import jax.numpy as jnp
@@ -16,6 +18,9 @@ import optax
 from jax.sharding import PartitionSpec as P
 
 import meshcut
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "examples"))
+import float8
 
 HEAD = 128
 GB = 10**9
@@ -36,6 +41,8 @@ class Config:
     """What an expert takes of each sequence, as a share of an even load. With 0, no token is dropped."""
     lora_rank: int = 0
     """If it is not 0, the weights are frozen in bfloat16, and only adapters of this rank are trained."""
+    float8: str = ""
+    """If it is set, the layers' projections run in 8 bits, with this scaling of examples/float8.py."""
     batch: int = 1024
     length: int = 8192
 
@@ -186,6 +193,8 @@ def block(c: Config, x, layer):
     w, adapters = narrow(layer)
 
     def linear(x, name):
+        if c.float8:
+            return float8.matmul(x, w[name], c.float8)
         return x @ w[name] + x @ adapters[name][0] @ adapters[name][1] if adapters else x @ w[name]
 
     x += attention(rms_norm(x, w["attention_norm"]), linear, c)
@@ -203,7 +212,7 @@ def loss(weights, adapters, batch, c: Config):
 
 
 def build(mesh, name="dense-8b", **changes):
-    c = replace(JOBS[name].config, **{field: int(value) for field, value in changes.items()})
+    c = replace(JOBS[name].config, **{field: each if field == "float8" else int(each) for field, each in changes.items()})
     optimizer = optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(3e-4, eps=1e-6))
 
     def init(key):

@@ -22,9 +22,10 @@ MADE_BY_PIPELINES = {"from_stage", "hop", "read_row", "to_stage", "unless_idle",
 ONLY_ON_GPUS = {"dot_product_attention_fwd", "dot_product_attention_bwd"}
 """cuDNN's attention cannot run on the fuzzer's CPUs."""
 ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward", "expert_block", "routed_dot", "routed_outer"}
-"""The fuzzer of models draws kernels, attention and mixtures of experts. JAX has the first once Pallas is imported."""
-REWRITES_ONLY_IN_MODELS = {"FuseAttention", "DelaySlices", "LookUpByRow", "RouteExperts"}
-"""Random programs hold no attention, shifted or indexed loss, or mixture of experts. The fuzzer of models has them."""
+ONLY_IN_MODELS |= {"quantize"}
+"""The fuzzer of models draws kernels, attention, float8 and experts. JAX has the first once Pallas is imported."""
+REWRITES_ONLY_IN_MODELS = {"FuseAttention", "DelaySlices", "LookUpByRow", "MultiplyInFloat8", "RouteExperts"}
+"""Random programs hold no attention, shifted or indexed loss, float8 matmul or experts. The fuzzer of models does."""
 
 
 def test_every_rule_has_a_generator():

@@ -30,6 +30,57 @@ def test_a_state_that_cannot_fit_is_refused_as_soon_as_it_is_known():
         meshcut.plan(job(lambda: None), memory="5GB")
 
 
+class Codes(torch.Tensor):
+    """Wraps 8-bit codes and their scale, as torchao's tensors do."""
+
+    def __new__(cls, x, axis):
+        wrapper = torch.Tensor._make_wrapper_subclass(cls, x.shape, dtype=x.dtype)
+        wrapper.scale = x.abs().amax(axis, keepdim=True).log2().ceil().exp2()
+        wrapper.codes = (x / wrapper.scale).to(torch.float8_e4m3fn)
+        return wrapper
+
+    def __tensor_flatten__(self):
+        return ["codes", "scale"], None
+
+    @classmethod
+    def __torch_dispatch__(cls, op, types, args=(), kwargs=None):
+        x, y = args
+        return torch._scaled_mm(x.codes, y.codes, x.scale, y.scale, out_dtype=torch.float32)
+
+
+def float8_job(make_layer, forward):
+    def make():
+        model = torch.nn.Sequential(torch.nn.Linear(32, 32, bias=False))
+        return make_layer(model), torch.optim.SGD(model.parameters(), 0.1)
+
+    def step(model, optimizer, x):
+        (loss := forward(model, x).float().square().mean()).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return {"loss": loss}
+
+    return meshcut.torch.job({"data": 2}, make, step, lambda n: np.random.default_rng(n).random((32, 32), np.float32))
+
+
+def test_a_tensor_that_wraps_others_calls_its_own_operators():
+    def forward(model, x):
+        return model(x) + torch.mm(Codes(x, 1), Codes(model[0].weight.detach().T, 0))
+
+    result = meshcut.check(float8_job(lambda model: model, forward), virtual=True, force_rewrites=False)
+    assert result, result.failures
+
+
+@pytest.mark.parametrize("recipe", ["tensorwise", "rowwise"])
+def test_torchao_multiplies_in_8_bits_as_eager_pytorch_does(recipe):
+    float8 = pytest.importorskip("torchao.float8")
+    config = float8.Float8LinearConfig.from_recipe_name(recipe)
+    job = float8_job(lambda model: float8.convert_to_float8_training(model, config=config), lambda model, x: model(x))
+    matmuls = [op for op in trace_job(job)["step"].graph.walk() if op.name == "dot_general"]
+    assert matmuls and all(each.dtype.itemsize == 1 for op in matmuls for each in op.operands)
+    result = meshcut.check(job, virtual=True, force_rewrites=False)
+    assert result, result.failures
+
+
 def test_no_operation_is_charged_to_a_decorator():
     def make():
         sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2, "num_hidden_layers": 1}

@@ -11,7 +11,7 @@ from meshcut.hardware.target import Target, Work
 from meshcut.ir import Barrier, Cond, Op, Region
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import signature
-from meshcut.passes import FuseAttention, MergeRowSlices, Reroll, RouteExperts
+from meshcut.passes import FuseAttention, MergeRowSlices, MultiplyInFloat8, Reroll, RouteExperts
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.rules import rule_for
 from meshcut.rules.ops.routed import routed_work
@@ -36,7 +36,7 @@ def arithmetic(function: PlannedFunction) -> Arithmetic:
     """Returns the times for one call."""
     timeline, target, devices = function.timeline, function.target, function.problem.mesh.size
     # Rerolling changes no arithmetic, and leaves far fewer operations to count. The other rewrites choose kernels.
-    first = (Reroll, MergeRowSlices, FuseAttention, RouteExperts)
+    first = (Reroll, MergeRowSlices, FuseAttention, RouteExperts, MultiplyInFloat8)
     rerolls = len(list(takewhile(lambda each: isinstance(each, first), function.rewrites)))
     written = (*function.earlier_graphs, function.problem.graph)[rerolls] if rerolls else function.function.graph
 

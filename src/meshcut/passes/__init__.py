@@ -18,6 +18,7 @@ CONTRIBUTING.md shows how to add a pass.
 from meshcut.passes.attention import FuseAttention
 from meshcut.passes.base import Pass, PassDoesNotApply, graph_after_each, run_pass, run_passes
 from meshcut.passes.decide_once import DecideOnce
+from meshcut.passes.float8 import MultiplyInFloat8
 from meshcut.passes.lookups import LookUpByRow
 from meshcut.passes.remat.branches import RematerializeBranches
 from meshcut.passes.remat.groups import RematerializeGroups
@@ -41,6 +42,7 @@ Rewrite = (
     | TileTemporaries
     | MergeRowSlices
     | Microbatch
+    | MultiplyInFloat8
     | PipelineStages
     | RematerializeBranches
     | RematerializeGroups
@@ -60,6 +62,7 @@ __all__ = [
     "LookUpByRow",
     "MergeRowSlices",
     "Microbatch",
+    "MultiplyInFloat8",
     "Pass",
     "PassDoesNotApply",
     "PipelineStages",

@@ -18,7 +18,7 @@ import numpy as np
 from jax.extend.core import Jaxpr, jaxprs_in_params
 
 from meshcut.ir import Op, Value
-from meshcut.rules.ops.elementwise import ELEMENTWISE_RULES, MATERIALIZE, ROUND_TERMS
+from meshcut.rules.ops.elementwise import ELEMENTWISE_RULES, MATERIALIZE, QUANTIZE, ROUND_TERMS
 from meshcut.rules.registry import RULES, has_built_in_rule
 from meshcut.sharding import ReduceOp
 
@@ -154,7 +154,7 @@ def may_end_in_product(op: Op) -> bool:
         shape = [size for dim, size in enumerate(op.operands[0].shape) if dim != stage_dim]
         return math.prod(shape[dim] for dim in contracted) == 1
     if is_elementwise(op):
-        return arithmetic_of(op) is not Arithmetic.EXACT and name not in (*_SUMS, *_CASTS, ROUND_TERMS)
+        return arithmetic_of(op) is not Arithmetic.EXACT and name not in (*_SUMS, *_CASTS, QUANTIZE, ROUND_TERMS)
     return name in ("cumprod", "reduce", "reduce_prod", "scatter-mul") and arithmetic_of(op) is not Arithmetic.EXACT
 
 

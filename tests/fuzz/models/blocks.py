@@ -227,6 +227,14 @@ def quantize(x, variant, key, w, out):
     return _straight_through(h / scale * 3, rounding(h / scale * 3)) @ out / 2
 
 
+@block(is_late=True, w="dd")
+def float8_matmul(x, variant, key, w):
+    """Rounds only the weights, since among so many activations one is always near a step."""
+    scale = lax.stop_gradient(abs(w).max(_pick(variant, 0, None), keepdims=True))
+    codes = lax.stop_gradient(w / scale).astype(_pick(variant // 2, jnp.float8_e4m3fn, jnp.float8_e5m2))
+    return jnp.tanh(x @ codes.astype(x.dtype) * scale + x @ (w - lax.stop_gradient(w)))
+
+
 @block(w="dd")
 def rank_after_rounding(x, variant, key, w):
     """Ranks numbers of which many are exactly equal, so the order in which ties are broken shows."""

@@ -294,11 +294,12 @@ def draw_model(rng: Random) -> Model:
 def with_late_features(model: Model, rng: Random) -> Model:
     """Returns the model with some of the features that the early seeds do not draw."""
     blocks = model.blocks
-    if (names := _blocks_for(model.dtype, is_late=True)) and rng.random() < 0.25:
+    names = [name for name in _blocks_for(model.dtype, is_late=True) if name != "float8_matmul"]
+    if names and rng.random() < 0.25:
         blocks = ((rng.choice(names), rng.randrange(VARIANTS)), *blocks[1:])
     allows_second = _ONCE_DIFFERENTIABLE.isdisjoint(name for name, _ in blocks)
     derivative = rng.choices(DERIVATIVES, [12, 3, 2, 3] if allows_second else [12, 0, 0, 3])[0]
-    return replace(
+    model = replace(
         model,
         blocks=blocks,
         checkpoint="by_hand" if rng.random() < 0.2 else model.checkpoint,
@@ -306,3 +307,6 @@ def with_late_features(model: Model, rng: Random) -> Model:
         closes_over_key=rng.random() < 0.2,
         opposed_dtype=rng.choice([None, None, "bfloat16", "float16"]),
     )
+    if names and rng.random() < 0.05:  # It is drawn last, so that the seeds which are cited keep their models.
+        return replace(model, blocks=(*blocks, ("float8_matmul", rng.randrange(VARIANTS))))
+    return model

@@ -37,6 +37,7 @@ OCCASIONS = {
     "TileTemporaries": (replace(SCANNED, loss="hinge", depth=2, classes=400), capped(0.6, 0.4)),
     "MergeRowSlices": (replace(SCANNED, stack="sliced", depth=6), [Case(None, {"stages": 2}, DISTURBANCE)]),
     "Microbatch": (replace(SCANNED, loss="worst_example"), [Case(None, {"microbatches": 2}, DISTURBANCE)]),
+    "MultiplyInFloat8": (replace(SCANNED, blocks=(("float8_matmul", 0),)), capped(0.7)),
     "PipelineStages": (replace(SCANNED, blocks=(("top_k_experts", 1),)), [Case(None, {"stages": 2}, DISTURBANCE)]),
     "RematerializeBranches": (replace(SCANNED, blocks=(("skip_at_random", 0),), depth=1), capped(0.8, 0.6)),
     "RematerializeGroups": (replace(SCANNED, checkpoint="layer", depth=25), capped(0.7, 0.5)),

@@ -15,6 +15,7 @@ from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import rerolled
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
+from meshcut.passes import MultiplyInFloat8
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
 
@@ -36,6 +37,7 @@ def starting_point(
     start = as_written
     if not options.as_written:
         start = rerolled_and_fused(start, reroll) if may_fuse else reroll(start)
+        start = (MultiplyInFloat8.applies_to(start.graph) and start.attempt(MultiplyInFloat8())) or start
     if options.stages not in (None, 1):
         start = with_stages(start, options.stages, options.microbatches)
     elif options.microbatches is not None:

@@ -29,13 +29,15 @@ _AFTER_JAX_0_10 = (
 )
 ROUND_TERMS = "round_terms"
 """The name of a narrowing cast that a pass has added after a sum, and that can wait until the sum is complete."""
+QUANTIZE = "quantize"
+"""The name of a cast to an 8-bit float that only matmuls read (passes/float8.py)."""
 MATERIALIZE = "materialize"
 """The name of the operation that stores a complete array, so that all its users read the same bits."""
 _LARGEST_SCALE = 2
 """The most by which the terms of a partial float sum may be scaled. Adding two partial sums grows them as much."""
 
 
-@rule(*_ARITHMETIC.split(), *_TRANSCENDENTAL.split(), *_LOGIC.split(), *_AFTER_JAX_0_10.split())
+@rule(*_ARITHMETIC.split(), *_TRANSCENDENTAL.split(), *_LOGIC.split(), *_AFTER_JAX_0_10.split(), QUANTIZE)
 def elementwise(op: Op, linear: Sequence[Sequence[int]] = ()) -> Rule:
     """Splits all arrays alike. An operand that is a scalar, or has size 1 in some dimension, is broadcast there."""
     shape = op.results[0].shape

@@ -28,6 +28,23 @@ def _with_bias(product: Array, bias: Array, beta: Any = 1, alpha: Any = 1) -> Ar
     return product if beta == 0 else product + (widened(bias) if beta == 1 else cast(beta, product.dtype) * bias)
 
 
+@translation("_scaled_mm")
+def scaled_matmul(x: Array, y: Array, x_scale: Array, y_scale: Array, bias: Any = None, *_: Any, **__: Any) -> Array:
+    """Multiplies 8-bit floats that have one scale each, or one for each row of `x` and each column of `y`."""
+    unsupported_if(expected().dtype.itemsize == 1, "its result is in 8 bits")
+    by_blocks = x_scale.shape not in ((), (1,), (1, 1), (len(x), 1)) or y_scale.size not in (1, y.shape[1])
+    unsupported_if(by_blocks or y_scale.dtype != jnp.float32, "it has a scale for each block")
+    product = lax.dot(x, y, preferred_element_type=jnp.float32) * (x_scale * y_scale)
+    return product if bias is None else _with_bias(product, bias)
+
+
+@entry(SHAPE_RULES, "_scaled_mm")
+def scaled_matmul_shape(x: torch.Tensor, y: torch.Tensor, *others: Any, **named: Any) -> torch.Tensor:
+    """PyTorch's own rule asks for the strides and the multiples of 16 that its GPU kernel needs."""
+    out_dtype = others[4] if len(others) > 4 else named.get("out_dtype")
+    return x.new_empty(len(x), y.shape[1], dtype=out_dtype or x.dtype)
+
+
 @translation("meshcut::contract")
 def contract(x: Array, y: Array, of_x: list[int], of_y: list[int], bias: Array | None) -> Array:
     dtype = x.dtype if bias is None else working(x.dtype)

@@ -27,6 +27,8 @@ class TracedTensor(torch.Tensor):
 
     @classmethod
     def __torch_dispatch__(cls, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        if has_wrapper(types):
+            return NotImplemented
         lines = "".join(f"{line}\n" for line in lines_of_the_job())
         raise Crossing(
             f"{op} was given a tensor that was made while Meshcut traced the job, and so has no data.\n{lines}"
@@ -50,6 +52,12 @@ class TracedTensor(torch.Tensor):
 
     def __format__(self, format_spec: str) -> str:
         return as_text(self, format_spec)
+
+
+@cache
+def has_wrapper(types: tuple[type, ...]) -> bool:
+    """Tells whether an operand only wraps other tensors, as torchao's do. It is left to call operators on those."""
+    return any(hasattr(kind, "__tensor_flatten__") and kind.__module__.partition(".")[0] != "torch" for kind in types)
 
 
 def with_subclasses_of_parameter() -> AbstractContextManager[Any]:

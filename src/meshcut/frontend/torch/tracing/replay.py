@@ -213,6 +213,8 @@ class Replay(Interpreter):
         return error
 
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if tensors.has_wrapper(types):
+            return NotImplemented
         with private.without_function_modes():
             try:
                 if self.memo and computes(op):
