@@ -129,9 +129,9 @@ class FloatFlow:
                 return is_masked or op.operands[0].type.size == op.results[0].type.size
         return False
 
-    def made_from(self, value: Value, passes: Callable[[Op], bool]) -> set[Value]:
-        """Returns a value, and the floats that lead to it through operations of one kind."""
-        found, waiting = set[Value](), [value]
+    def made_from(self, value: Value, passes: Callable[[Op], bool], *more: Value) -> set[Value]:
+        """Returns some values, and the floats that lead to them through operations of one kind."""
+        found, waiting = set[Value](), [value, *more]
         while waiting:
             value = waiting.pop()
             if value in found or value.constant is not None or value in self.whole or not is_float(value):

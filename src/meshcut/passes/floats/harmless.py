@@ -86,8 +86,8 @@ class Harmless:
             stops = name_of(op) == "add_any" or (multiplies_matrices(op) and not self._looks_behind_matmuls)
             return _is_only_backward(op) and not stops
 
-        arguments = (value for op in self.flow.nests if _is_only_backward(op) for value in _nonlinear_operands(op))
-        return {op for value in arguments for op in self._makers(self.flow.made_from(value, passes))}
+        arguments = [value for op in self.flow.nests if _is_only_backward(op) for value in _nonlinear_operands(op)]
+        return set(self._makers(self.flow.made_from(arguments[0], passes, *arguments))) if arguments else set()
 
     @cached_property
     def small(self) -> set[Value]:
