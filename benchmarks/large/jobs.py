@@ -212,7 +212,9 @@ def loss(weights, adapters, batch, c: Config):
 
 
 def build(mesh, name="dense-8b", **changes):
-    c = replace(JOBS[name].config, **{field: each if field == "float8" else int(each) for field, each in changes.items()})
+    c = replace(
+        JOBS[name].config, **{field: each if field == "float8" else int(each) for field, each in changes.items()}
+    )
     optimizer = optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(3e-4, eps=1e-6))
 
     def init(key):

@@ -8,9 +8,13 @@ usual one: float32 weights, autocast to bfloat16, clipping and AdamW. Nothing is
 
 Autocast leaves Transformers' experts in float32. So the mixtures cast their weights to bfloat16 as the step begins,
 as FSDP's mixed precision does. `cast=yes` or `cast=no` chooses that for any model.
+
+Qwen3-Next's loop over chunks is replaced by examples/pytorch/delta_rule.py, unless `scan=no`.
 """
 
+import sys
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -111,7 +115,7 @@ def video_loss(model, batch):
     return torch.nn.functional.mse_loss(velocity.float(), noise - batch["latents"])
 
 
-def build(mesh, name="llama-8b", layers=None, batch=None, length=None, float8=None, cast=None):
+def build(mesh, name="llama-8b", layers=None, batch=None, length=None, float8=None, cast=None, scan="yes"):
     import torch
 
     import meshcut.torch
@@ -120,6 +124,13 @@ def build(mesh, name="llama-8b", layers=None, batch=None, length=None, float8=No
     rows, length, recipe = int(batch or case.batch), int(length or case.length), float8 or case.float8
 
     casts = cast == "yes" if cast else case.kind == "mixture"
+
+    if case.config.get("model_type") == "qwen3_next" and scan == "yes":
+        sys.path.append(str(Path(__file__).resolve().parents[2] / "examples" / "pytorch"))
+        import delta_rule
+        from transformers.models.qwen3_next import modeling_qwen3_next
+
+        delta_rule.use_in(modeling_qwen3_next)
 
     def narrowed(model):
         weights = {name: each.bfloat16() for name, each in model.named_parameters()}

@@ -64,9 +64,9 @@ def test_weights_are_gathered_in_8_bits_and_the_step_is_shorter():
     def best(name, **settings):
         job = load_job(JobSpec(str(EXAMPLES.parent / "benchmarks/large/jobs.py"), settings | {"name": name}), mesh)
         written = Variant.as_written(trace_job(job)["step"], Mesh.of(mesh), TARGETS["h100"], QUICK)
-        return best_candidate(starting_point(written, Options("job", written.target, stages=1)), 32e9).lower()
+        return best_candidate(starting_point(written, Options("job", written.target, stages=1)), 70e9).lower()
 
-    mesh, sizes = {"data": 8, "model": 8}, {"batch": "64", "length": "4096", "vocab": "1024"}
+    mesh, sizes = {"data": 8, "model": 8}, {"batch": "128", "length": "4096", "vocab": "1024"}
     narrow, wide = best("dense-8b", float8="tensor", **sizes), best("dense-8b", **sizes)
     gathers = [
         line

@@ -8,6 +8,7 @@ import transformers
 import meshcut.torch
 from meshcut.errors import DoesNotFit
 from meshcut.frontend.trace import trace_job
+from tests.support.examples import EXAMPLES
 
 
 def test_a_state_that_cannot_fit_is_refused_as_soon_as_it_is_known():
@@ -78,6 +79,32 @@ def test_torchao_multiplies_in_8_bits_as_eager_pytorch_does(recipe):
     matmuls = [op for op in trace_job(job)["step"].graph.walk() if op.name == "dot_general"]
     assert matmuls and all(each.dtype.itemsize == 1 for op in matmuls for each in op.operands)
     result = meshcut.check(job, virtual=True, force_rewrites=False)
+    assert result, result.failures
+
+
+def test_the_example_of_a_scan_over_chunks_is_the_library_s_function(monkeypatch):
+    library = pytest.importorskip("transformers.models.qwen3_next.modeling_qwen3_next")
+    monkeypatch.syspath_prepend(EXAMPLES / "pytorch")
+    import delta_rule
+
+    monkeypatch.setattr(library, "torch_chunk_gated_delta_rule", delta_rule.in_library)
+    delta_rule.use_in(library)
+
+    def make():
+        sizes = {"linear_num_key_heads": 2, "linear_num_value_heads": 4, "linear_key_head_dim": 8}
+        config = transformers.Qwen3NextConfig(hidden_size=16, linear_value_head_dim=4, **sizes)
+        model = library.Qwen3NextGatedDeltaNet(config, 0)
+        return model, torch.optim.SGD(model.parameters(), 0.1)
+
+    def step(model, optimizer, x):
+        model(x).square().mean().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return {}
+
+    job = meshcut.torch.job({"data": 2}, make, step, lambda n: np.random.default_rng(n).random((2, 150, 16), "f"))
+    assert "scan" in {op.name for op in trace_job(job)["step"].graph.walk()}
+    result = meshcut.check(job, steps=1, virtual=True, force_rewrites=False)
     assert result, result.failures
 
 
