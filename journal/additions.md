@@ -24,6 +24,20 @@ An *addition* is one function, compiled for the shardings that the state already
 
 Declared changes of shape still commit and plan afresh. A long sequence may want other shardings of the state, and only a new generation can give it those.
 
+## `lengths`
+
+Padding up saves shapes, but is right only for a step that ignores the padding.
+
+| How to know that | Why not, or why |
+|---|---|
+| A list of models that honour `attention_mask` | The step's own arithmetic is where a mean over all positions comes in. |
+| A proof on the graph | It would have to know that a mask makes a softmax zero, and follow that zero through the backward pass. |
+| The first real step, both ways, on the workers | It needs a second copy of the state, under the cap. |
+| Both recordings on the host, for a few tokens and random weights | Chosen. It is evidence and no proof. |
+
+A job that fails the trial is refused, and not run unpadded. Loaders would otherwise need the verdict, and the user would wait for shapes that they had asked to be spared.
+The first trial passed a step that reads the last token, because its rows ended in the padding of batch 0. Its tokens are now all real ones.
+
 ## What it costs
 
 A new shape is a trace, a plan and a compilation. Loaders run only a few batches ahead, so for a large model the workers wait for most of that.
