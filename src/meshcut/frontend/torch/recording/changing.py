@@ -4,9 +4,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from numbers import Integral, Real
 
-from meshcut.frontend.torch.state.heap import Change, Place
+import torch
+
+from meshcut.frontend.torch.state.heap import Change, Place, Snapshot
 from meshcut.frontend.torch.symbolic import tensors
 from meshcut.frontend.torch.symbolic.numbers import Number
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor
+from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.frontend.torch.tracing.session import storage_id
 
 
 @dataclass
@@ -49,3 +54,11 @@ def kind_of(change: Change) -> type:
     """Returns the type that holds a number both before and after its change."""
     kinds = [each.was.kind if isinstance(each.was, Number) else type(each.was) for each in change]
     return int if all(issubclass(kind, Integral) for kind in kinds) else float
+
+
+def twins_of(snapshot: Snapshot, path: str) -> list[torch.Tensor]:
+    """Returns the other tensors on the storage of the one at a path, if that one fills it."""
+    tensor = snapshot.tensors.get(path)
+    if type(tensor) is not TracedTensor or not Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
+        return []
+    return [x for x in snapshot.instances(TracedTensor) if x is not tensor and storage_id(x) == storage_id(tensor)]

@@ -5,7 +5,7 @@ here, with random weights. Weights of one shape are the same array, so a model o
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from functools import cache
 from typing import Any
@@ -95,9 +95,12 @@ def _differences(run: RecordedRun, *trials: tuple[Recorded, Mapping[str, Any]]) 
         results.append(_computed(wanted, array_for, Numbering(alike)))
     dtypes = {x.dtype for call in calls_behind(trials[0][0].values) for x in call.operands}
     tolerance = _NARROW_TOLERANCE if any("float" in str(x) and x.itemsize < 4 for x in dtypes) else _TOLERANCE
-    errors, changes, made = Counter[str](), Counter[str](), run.recorder.made.state
+    errors, changes, made = defaultdict[str, float](float), defaultdict[str, float](float), run.recorder.made.state
     for name, plain in results[0].items():
-        padded, start = results[1].get(name), weights(made[name].shape, made[name].dtype) if name in made else 0
+        padded, start = (
+            results[1].get(name, math.nan),
+            weights(made[name].shape, made[name].dtype) if name in made else 0,
+        )
         kind = name if name not in compared else "the optimizer's state" if "optimizer/" in name else "the state"
         errors[kind] += np.abs(plain - padded).sum() if np.shape(padded) == plain.shape else math.inf
         changes[kind] += np.abs(plain - np.asarray(start, np.float64)).sum() + 1e-3 * np.abs(plain).sum()

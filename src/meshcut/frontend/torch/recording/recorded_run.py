@@ -261,8 +261,14 @@ class RecordedRun:
         self.recorder.noted[:] = noted
 
     def _after_first(self, batches: Batches) -> Recorded | None:
-        """Records the second step, and a third to see that no state has escaped the snapshots."""
-        if not (second := self.recorder.later_step(batches)) or not (third := self.recorder.later_step(batches)):
+        """Records the second step. If that comes upon more variables, a third shows whether steps change those.
+
+        A state that escapes every snapshot is left to the tape.
+        """
+        noticed = len(self.recorder.before_callbacks)
+        if not (second := self.recorder.later_step(batches)) or noticed == len(self.recorder.before_callbacks):
+            return second
+        if not (third := self.recorder.later_step(batches)):
             return None
         if not second.is_like(third):
             reason = "The step computes something else each time, from a value that Python keeps out of sight."

@@ -24,7 +24,7 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.batches.batch_layout import BatchLayout
 from meshcut.frontend.torch.batches.delivery import Batches, assemble, dtype_in_step, leaves_of, with_gradient_of
 from meshcut.frontend.torch.recording.branches import GUARD, Counters, Guard
-from meshcut.frontend.torch.recording.changing import Changing, is_numeric, kind_of, notes_a_result
+from meshcut.frontend.torch.recording.changing import Changing, is_numeric, kind_of, notes_a_result, twins_of
 from meshcut.frontend.torch.recording.recorded import Footprint, Inputs, Moment, Recorded
 from meshcut.frontend.torch.recording.schedule import Schedule, apply_settings, settings_of
 from meshcut.frontend.torch.state import changes
@@ -49,6 +49,7 @@ from meshcut.frontend.torch.tracing.prints import recording_prints
 from meshcut.frontend.torch.tracing.replay import Replay
 from meshcut.frontend.torch.tracing.seal import Seal
 from meshcut.frontend.torch.tracing.session import Code, Session, changes_between, leaf_name, storage_id
+from meshcut.frontend.torch.tracing.updates import update_by_copying, updating_by
 from meshcut.project.own_code import is_users_file
 from meshcut.support.watchers import announce_state
 
@@ -252,6 +253,7 @@ class Recorder:
                     moment.tensors.restore_elements()
                 replay.memo = memo
                 memo.begin()
+                stack.enter_context(self._copying_updates())
                 stack.enter_context(memo.for_optimizers(self.session.optimizers, replay.add_condition))
                 batch = self._begin(batches, given)
                 with recording_prints(replay.value) as (prints, printed):
@@ -295,12 +297,19 @@ class Recorder:
                 if alarm.path:
                     raise changes.refusal_of_unknown(alarm.path, alarm.lines) from None
 
+    def _copying_updates(self) -> contextlib.AbstractContextManager[None]:
+        def effects() -> object:
+            return len(self._guards), sum(map(len, self._replay.conditions.values()))
+
+        return updating_by(self.session.optimizers, ("_single_tensor_",), partial(update_by_copying, effects))
+
     def _take_step(self, batch: Any) -> Any:
         with self._scheduled():
             return self.session.step(batch)
 
     def _run_step(self, batches: Batches) -> Recorded:
-        return self._record(self._take_step, "step", batches, self._snapshot)
+        with self._copying_updates():
+            return self._record(self._take_step, "step", batches, self._snapshot)
 
     def moment(self) -> Moment:
         """Returns the end of the latest step."""
@@ -345,7 +354,7 @@ class Recorder:
     def _set_apart(self) -> None:
         """Gives tensors the memory of their own that they have after later steps, so that each can be a leaf."""
         for path in sorted(self._changing.apart):
-            if twins := _twins(self._snapshot, path):
+            if twins := twins_of(self._snapshot, path):
                 tensor = self._snapshot.tensors[path]
                 tensor.data = tensor.detach().clone()
                 for twin in twins:
@@ -365,8 +374,8 @@ class Recorder:
         if found := changes_between(before.snapshot, self._snapshot):
             changed = {id(each.before.was) for each in found}
             paths = {path for path, x in before.snapshot.tensors.items() if id(x) in changed} - self._changing.apart
-            shared = {path for path in paths if _twins(before.snapshot, path)}
-            if parted := {path for path in shared if not _twins(self._snapshot, path)}:
+            shared = {path for path in paths if twins_of(before.snapshot, path)}
+            if parted := {path for path in shared if not twins_of(self._snapshot, path)}:
                 self._changing.apart |= parted
                 return None
             raise changes.refusal_of(found[0], lambda: self._run_step(batches))
@@ -405,15 +414,25 @@ class Recorder:
             self._counters = moment.counters.copy()
             return self._record(partial(self.session.evaluate, function), title, batches, reached)
 
+        noticed = len(self.session.callbacks), len(self.session.registries)
         with self.at(moment, roots):
             recorded = self._finished(run(before := self.session.snapshot(roots)))
             recorded.footprint = Footprint(before, Overlay.back_to(before))
             self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
-            found = list(before.changes_until(after := self.session.snapshot(roots)))
+            found = changes_between(before, after := self.session.snapshot(roots))
             self.noted.extend(each.before for each in found if notes_a_result(each))
-            if self.seal.file_read or any(each.after.key != "training" for each in found):
+            has_changed = any(each.after.key != "training" for each in found) or self._may_have_changed(*noticed)
+            if self.seal.file_read or has_changed:
                 self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
         return recorded
+
+    def _may_have_changed(self, callbacks: int, registries: int) -> bool:
+        """Tells whether a recording may have changed what it has come upon. So many were known before it."""
+        new = list(self.session.registries.items())[registries:]
+        pairs = zip(self.before_callbacks, new, strict=True)
+        return len(self.session.callbacks) > callbacks or any(
+            any(untouched.changes_until(Snapshot({path: thing}))) for untouched, (path, thing) in pairs
+        )
 
     def _require_repeatable(
         self, run: Callable[[Snapshot], Recorded], before: Snapshot, look: Callable[[], Snapshot], title: str
@@ -472,11 +491,3 @@ class Recorder:
             if any(is_old(each.call) and not self._numbering.is_constant(each) for each in call.operands):
                 raise refusals.outlives_its_step().at(call.origin.traceback)
         return recorded
-
-
-def _twins(snapshot: Snapshot, path: str) -> list[torch.Tensor]:
-    """Returns the other tensors on the storage of the one at a path, if that one fills it."""
-    tensor = snapshot.tensors.get(path)
-    if type(tensor) is not TracedTensor or not Geometry.of(tensor).fills(tensor.untyped_storage().nbytes()):
-        return []
-    return [x for x in snapshot.instances(TracedTensor) if x is not tensor and storage_id(x) == storage_id(tensor)]

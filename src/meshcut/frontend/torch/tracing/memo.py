@@ -6,11 +6,9 @@ optimizers. Any other call is interpreted as in a recording. The memo can cost t
 """
 
 import contextlib
-import sys
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
-from unittest import mock
 
 import torch
 
@@ -21,13 +19,10 @@ from meshcut.frontend.torch.symbolic.recordings import constant_key, is_input
 from meshcut.frontend.torch.symbolic.tensors import Contents, TracedTensor
 from meshcut.frontend.torch.symbolic.values import Origin, Routine, Value
 from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.frontend.torch.tracing.updates import plain_contents, updating_by
 
 _PLAIN = frozenset({type(None), int, str, torch.dtype, torch.device, torch.layout, torch.memory_format})
 _SEQUENCES = frozenset({list, tuple, torch.Size})
-_NOTES = frozenset({"contents", "place"})
-"""A storage with any other note needs the interpreter."""
-_UPDATES = ("_single_tensor_", "_fused_")
-"""The functions of `torch.optim` that have these prefixes act on their arguments alone."""
 
 
 class _Unusual(Exception):
@@ -129,11 +124,7 @@ class Memo:
             elif kind is float or kind is bool:
                 key.append((repr(each),))  # Otherwise 1, 1.0 and True would be equal, and so would 0.0 and -0.0.
             elif issubclass(kind, TracedTensor):
-                notes = vars(each.untyped_storage())
-                contents = notes.get("contents")
-                if contents is None or not _NOTES.issuperset(notes) or contents.shared is not None:
-                    raise _Unusual
-                if contents.refusal or contents.stands_for or each.is_complex() or each.is_neg():
+                if (contents := plain_contents(each)) is None:
                     raise _Unusual
                 if contents.serial < self._start and self.is_left_over(contents):
                     raise _Unusual
@@ -169,29 +160,15 @@ class Memo:
                 self._effects[key] = _Effects(returned, written, self._checks[checks:])
         return result
 
-    @contextlib.contextmanager
-    def for_optimizers(self, optimizers: Iterable[Any], check: Callable[[str, Value], object]) -> Iterator[None]:
+    def for_optimizers(
+        self, optimizers: Iterable[Any], check: Callable[[str, Value], object]
+    ) -> contextlib.AbstractContextManager[None]:
         """Returns a context in which an update by one of PyTorch's own optimizers counts as one call."""
 
-        def update(name: str, function: Callable[..., None], *args: Any, **kwargs: Any) -> None:
-            def run() -> None:
-                with private.with_function_modes():
-                    function(*args, **kwargs)
+        def update(name: str, function: Callable[..., None], args: Any, kwargs: dict[str, Any]) -> None:
+            self.call((name, kernels.settings()), (args, *kwargs.items()), partial(function, *args, **kwargs), check)
 
-            makes_state = any(each is None for each in args[2])  # SGD puts a new buffer in that list.
-            if makes_state or torch.is_grad_enabled() or torch.is_autocast_enabled("cpu"):
-                function(*args, **kwargs)
-            else:
-                with private.without_function_modes():
-                    self.call((name, kernels.settings()), (args, *kwargs.items()), run, check)
-
-        names = {kind.__module__ for each in optimizers for kind in type(each).__mro__}
-        with contextlib.ExitStack() as stack:
-            for module in (sys.modules[name] for name in names if name.startswith("torch.optim.")):
-                for name, function in list(vars(module).items()):
-                    if name.startswith(_UPDATES):
-                        stack.enter_context(mock.patch.object(module, name, partial(update, name, function)))
-            yield
+        return updating_by(optimizers, ("_single_tensor_", "_fused_"), update)
 
 
 def _described(result: Any, operands: list[torch.Tensor], taken: set[int]) -> Any:
