@@ -240,3 +240,14 @@ def test_an_observer_may_read_the_step_and_its_exception_loses_none(tmp_path):
         while True:
             run.step()
     assert committed == [run.result.committed_step] == [run.steps_done]
+
+
+def test_a_call_that_begins_before_its_trace_still_sees_a_changed_variable(tmp_path):
+    shift = 0
+
+    def shifted(state):
+        return state["rate"] + shift
+
+    with meshcut.open(job(), run_dir=tmp_path) as run:
+        for shift in (0, 0, 0, 1, 1, 1, 0):
+            assert run.call(shifted) == 2 + shift

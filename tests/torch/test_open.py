@@ -132,3 +132,37 @@ def test_the_weights_are_those_of_the_exported_folder(tmp_path):
         got = dict(run.weights(torch.bfloat16))
     meshcut.export(tmp_path / "run", tmp_path / "out", huggingface=True, dtype="bfloat16")
     torch.testing.assert_close(got, load_file(next((tmp_path / "out").glob("*.safetensors"))), rtol=0, atol=0)
+
+
+def test_a_recording_outlasts_the_first_step_and_another_layout_gets_its_own(tmp_path, capsys):
+    import transformers
+
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2, "initializer_range": 0.3}
+    eager = transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=32, num_hidden_layers=1, **sizes)).eval()
+    eager.save_pretrained(base := tmp_path / "base")
+
+    def make():
+        model = transformers.LlamaForCausalLM.from_pretrained(base)
+        return model, torch.optim.SGD(model.parameters(), 0.0)
+
+    def step(model, optimizer, ids):
+        model(ids, labels=ids).loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return {}
+
+    def sample(model, ids, mask):
+        print("recorded")
+        return model.generate(ids, attention_mask=mask, max_new_tokens=2, eos_token_id=None, pad_token_id=0)
+
+    job, is_recorded = meshcut.torch.job({"data": 1}, make, step, lambda _: torch.ones(2, 4, dtype=torch.long)), []
+    with meshcut.open(job, run_dir=tmp_path / "run") as run:
+        for padding in (2, 1, 3, 0, 2):
+            mask = (torch.arange(12).view(2, 6) >= padding).long()
+            ids = torch.arange(3, 15).view(2, 6) * mask
+            capsys.readouterr()
+            got = run.call(sample, ids, mask)
+            is_recorded.append("recorded" in capsys.readouterr().out)
+            assert torch.equal(got, sample(eager, ids, mask))
+            run.step()
+    assert is_recorded == [True, False, False, True, False]

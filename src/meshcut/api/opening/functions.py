@@ -60,6 +60,14 @@ class Functions:
         self._known: dict[Hashable, tuple[Function, object]] = {}
         self._names: dict[Hashable, str] = {}
         """The name of the addition for each graph."""
+        self._latest: dict[Hashable, tuple[str, str]] = {}
+
+    def begin_call(self, function: Callable[..., Any], arguments: Arguments) -> str | None:
+        """Comes before `find`. Returns the addition that served both of the last two calls like this one, if any."""
+        if len(self._known) > MOST_KEPT:  # This comes first, so that no addition is forgotten while it is called.
+            self._forget(self._known.pop(next(iter(self._known)))[0].name)
+        earlier, latest = self._latest.get((_code_of(function), arguments.signature), (None, None))
+        return latest if latest and earlier == latest and self._additions.encoded(latest) else None
 
     def find(self, function: Callable[..., Any], arguments: Arguments, steps_done: int) -> Function:
         """Returns a function for these arguments and the state after so many steps. It may raise DoesNotFit."""
@@ -81,8 +89,10 @@ class Functions:
             traced, restore = trace()
             found = Function(self._certify(traced, title_of(function)), traced.result_shapes, restore, traced.effects)
         self._known[key] = found, function  # While it is held here, no other function can have its `id`.
-        if len(self._known) > MOST_KEPT:
-            self._forget(self._known.pop(next(iter(self._known)))[0].name)
+        alike = _code_of(function), arguments.signature
+        self._latest[alike] = self._latest.pop(alike, ("", ""))[1], found.name
+        if len(self._latest) > MOST_KEPT:
+            del self._latest[next(iter(self._latest))]
         return found
 
     def _certify(self, traced: TracedFunction, title: str) -> str:
@@ -122,6 +132,10 @@ def _graph_of(traced: TracedFunction) -> Hashable:
 def title_of(function: Callable[..., Any]) -> str:
     """Returns a name for a function that is the same in every process."""
     return getattr(function.func if isinstance(function, partial) else function, "__name__", "the function")
+
+
+def _code_of(function: Callable[..., Any]) -> Hashable:
+    return getattr(function, "__code__", None) or _identity(function)
 
 
 def _identity(function: Callable[..., Any]) -> Hashable:

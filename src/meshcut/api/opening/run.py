@@ -155,10 +155,17 @@ class Run:
             raise BadInput(f"run.call was given a {type(function).__name__}. Give a function of the state.")
         with self._using():
             arguments = self._dialect.arguments(args, kwargs, title_of(function), self.steps_done)
+
+            def begin(name: str) -> Callable[[], Answer]:
+                leaves = self._additions.bundle_with(name).batch_of(name)
+                arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
+                return self._driven.begin(caller.Call(arrays, name))
+
+            # A call changes nothing, so the workers may begin while the function is still being looked at.
+            likely = self._functions.begin_call(function, arguments)
+            answers = {likely: begin(likely)} if likely else {}
             found = self._functions.find(function, arguments, self.steps_done)
-            leaves = self._additions.bundle_with(found.name).batch_of(found.name)
-            arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
-            return found.results(self._ask(caller.Call(arrays, found.name)).arrays)
+            return found.results((answers.get(found.name) or begin(found.name))().arrays)
 
     def weights(self, dtype: Any = None, only: Patterns = ()) -> Iterator[tuple[str, Any]]:
         """Yields the name and the whole tensor of each weight, with floats as `dtype`. Nothing is committed.

@@ -4,7 +4,7 @@ It is recorded as `evaluate` is: in eval mode, without gradients, and with whate
 """
 
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import cache, partial
 from typing import Any
@@ -15,6 +15,7 @@ import torch
 import xxhash
 
 from meshcut.errors import BadInput
+from meshcut.frontend.torch.batches.batch_layout import OTHER_LAYOUT
 from meshcut.frontend.torch.batches.delivery import ARRAYS, Batches, dtype_in_step, map_leaves
 from meshcut.frontend.torch.recording.program import Program, evaluation_key
 from meshcut.frontend.torch.recording.recorded import Phase
@@ -49,13 +50,21 @@ class _Recording:
         with recorded_run.resumed(phase):
             self.recorded = recorded_run.recorder.evaluate(run, arguments, phase.moment)
         self.function, self.number, self.kinds = function, phase.batches.number, returned.kinds
-        self._tape = Tape(recorded_run, phase, arguments, self.recorded, run)
+        self._tape_in = cache(Tape(recorded_run, phase, arguments, self.recorded, run).in_phase)
+        self._layout = recorded_run.recorder.layouts[arguments]
+        self.phase = phase
+        """The latest phase in which the function has been seen to do this."""
 
-    def find_repeated(self, given: Any, candidates: list["_Recording"]) -> "_Recording | None":
+    def suits(self, arrays: Mapping[str, Any]) -> bool:
+        """Tells whether some arguments have whatever a library has read from the recorded ones, such as no padding."""
+        return self._layout.is_shared_by(arrays, self.recorded.checks.get(OTHER_LAYOUT, []))
+
+    def find_repeated(self, given: Any, phase: Phase, candidates: list["_Recording"]) -> "_Recording | None":
         """Runs the function's Python again, and returns the one among its recordings that it repeats."""
         with suppress(BadInput):  # A new recording will say what is wrong.
-            again, kinds = self._tape.rerun(given), repr(self._returned.kinds)
-            return next((x for x in candidates if repr(x.kinds) == kinds and x._tape.is_repeated_by(again)), None)
+            again, kinds = self._tape_in(phase).rerun(given), repr(self._returned.kinds)
+            alike = (each for each in candidates if repr(each.kinds) == kinds)
+            return next((each for each in alike if each._tape_in(phase).is_repeated_by(again)), None)
         return None
 
 
@@ -95,17 +104,21 @@ class TorchDialect:
         given, phase = Batches(lambda _: (args, kwargs), "arguments"), self._wall().recorded_run.after(step)
         signature = repr(map_leaves(_describe, given.first))
         draw = self._next_draw(title, arrays := given(0), step)
-        recording = cache(partial(self._recording, phase, given, (signature, phase)))
+        recording = cache(partial(self._recording, phase, given, arrays, (signature, phase.batches.number)))
         return Arguments((arrays, *draw), signature, lambda function: self._translate(recording(function)), recording)
 
-    def _recording(self, phase: Phase, given: Batches, signature: Hashable, function: Callable[..., Any]) -> _Recording:
+    def _recording(
+        self, phase: Phase, given: Batches, arrays: Mapping[str, Any], signature: Hashable, function: Callable[..., Any]
+    ) -> _Recording:
         """Returns a recording that stands for what the function would do now. It is a new one if it has to be."""
         with (wall := self._wall()).as_recorded():
             known = [each for key, each in self._recordings if (key, each.function) == (signature, function)]
+            known = [each for each in known if each.suits(arrays)]
             found = known[0] if known else None
-            if found and not wall.is_pure:
-                found = found.find_repeated(given.first, known)
+            if found and not (wall.is_pure and found.phase is phase):
+                found = found.find_repeated(given.first, phase, known)
             found = found or _Recording(wall.recorded_run, phase, function, given)
+            found.phase = phase
         others = (entry for entry in self._recordings if entry[1] is not found)
         self._recordings = [(signature, found), *others][:_MOST_RECORDINGS]
         return found

@@ -8,7 +8,7 @@ the batch feeds, and that is the same in the first batches, is compiled in. The 
 differs ends the run. The user's own code gets a refusal instead, which comes at once and has a remedy.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cache, lru_cache
 from typing import Any
 
@@ -40,8 +40,14 @@ class BatchLayout:
 
     def in_first_batch(self, value: Value) -> Array | None:
         """Returns the elements that a value has for the first batch, if only the batch feeds it."""
-        is_of_batch = all(call in self._leaves for call in calls_behind([value]) if is_input(call))
-        return self._compute(value, self._batch(0) or {}) if is_of_batch else None
+        return self._compute(value, self._batch(0) or {}) if self._is_of_batch(value) else None
+
+    def is_shared_by(self, batch: Mapping[str, Any], checks: Iterable[Value]) -> bool:
+        """Tells whether a batch passes a recording's checks of the layout, as far as that needs no state."""
+        return all(self._compute(each, batch) for each in checks if self._is_of_batch(each))
+
+    def _is_of_batch(self, value: Value) -> bool:
+        return all(call in self._leaves for call in calls_behind([value]) if is_input(call))
 
     def _common(self, value: Value) -> Array | None:
         """Returns a value's elements if only the batch feeds it and the first batches agree on it, and else None."""

@@ -66,7 +66,7 @@ class Recorder:
 
     def __init__(self, code: Code, replay: Replay, changing: Changing) -> None:
         self._replay, self._changing, self._numbering = replay, changing, Numbering()
-        self.inputs, self._layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay)
+        self.inputs, self.layouts, self.seal = Inputs(), dict[Batches, BatchLayout](), Seal(replay)
         assert replay.key
         self._key = replay.key = self.inputs["key", "", (), replay.key.dtype]
         with loading_lazily(replay, code.namespaces) as self.stored:
@@ -185,12 +185,12 @@ class Recorder:
         self._bind_state()
         self._counters.begin_step(self._by_placeholder(self._latest.state))
         batch = assemble(given, convert)
-        if batches not in self._layouts:
+        if batches not in self.layouts:
             leaves = {
                 x.call: key[1] for key, x in self.inputs.items() if key[0] == "batch" and key[1] in batches.arrays
             }
-            self._layouts[batches] = BatchLayout(batches, leaves)
-        self._replay.layout = self._layouts[batches]
+            self.layouts[batches] = BatchLayout(batches, leaves)
+        self._replay.layout = self.layouts[batches]
         return batch
 
     @contextlib.contextmanager

@@ -7,6 +7,7 @@ no result depends on does not count, so a step may log whatever it likes (journa
 """
 
 import contextlib
+import copy
 import enum
 import logging
 import sys
@@ -70,6 +71,12 @@ class Tape:
             self._generators = {each: state_of_generator(each) for each in own}
             self._kept = None if function else self._look_at_assigned()
             """The tensors and numbers of the state whose variables each step assigns to."""
+
+    def in_phase(self, phase: Phase) -> "Tape":
+        """Returns an unused tape of a function as one that reruns it among the variables of another phase."""
+        other = copy.copy(self)
+        other._phase, other._memo = phase, Memo()
+        return other
 
     def confirm(self, batch: Any, label: str) -> None:
         """Refuses a batch with which Python now computes something else than was recorded. `label` names the batch.
