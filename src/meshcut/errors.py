@@ -44,6 +44,31 @@ class DoesNotFit(MeshcutError):
     exit_code = 3
 
 
+class Refusals:
+    """A context that raises all that its independent parts are refused for, so that one try shows it."""
+
+    def __init__(self) -> None:
+        self._found: dict[str, BadInput] = {}
+
+    @contextlib.contextmanager
+    def part(self) -> Iterator[None]:
+        """Returns a context whose refusal is put off."""
+        try:
+            yield
+        except BadInput as refusal:
+            self._found.setdefault(str(refusal), refusal)
+
+    def __enter__(self) -> "Refusals":
+        return self
+
+    def __exit__(self, kind: object, *_: object) -> None:
+        if len(self._found) > 1 and not kind:
+            listed = (f"{number}. {text}" for number, text in enumerate(self._found, 1))
+            raise BadInput("\n\n".join([f"The job has {len(self._found)} problems.", *listed]))
+        if self._found and not kind:
+            raise next(iter(self._found.values()))
+
+
 @contextlib.contextmanager
 def naming_other_encodings(kind: type[MeshcutError] = MeshcutError) -> Iterator[None]:
     """Explains the failure to send or record a name that is not UTF-8. Python gives its other bytes as surrogates."""

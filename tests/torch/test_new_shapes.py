@@ -161,3 +161,29 @@ def test_data_loaders_that_pad_to_the_longest_train_and_evaluate(tmp_path):
     np.testing.assert_allclose(result.metrics["each"], last["each"], 1e-5)
     np.testing.assert_allclose(result.evaluation["valid/sum"], sums.mean().item(), 1e-5)
     assert meshcut.check(job, steps=2, force_rewrites=False)
+
+
+def test_all_that_is_wrong_with_the_data_is_refused_at_once_and_before_the_step_is_recorded(tmp_path):
+    def never(*_):
+        pytest.fail("The step was recorded.")
+
+    def noise(_):
+        return torch.rand(2)
+
+    job = meshcut.torch.job({"data": 1}, bag, never, noise, evaluate=never, eval_batch=lambda number: 1 / number)
+    with pytest.raises(BadInput, match=r"(?s)2 problems.*1\. .*ZeroDivisionError.*2\. Two calls of batch\(0\)"):
+        meshcut.train(job, steps=1, run_dir=tmp_path)
+
+
+def test_all_evaluations_are_refused_at_once():
+    def branching(model, batch):
+        return {"is_small": 1 if model(batch["input_ids"]).sum() < 0 else 2}
+
+    def hiding(model, batch):
+        with contextlib.suppress(Exception):
+            return {"count": len(model(batch["input_ids"]).nonzero().tolist())}
+
+    functions = {"one": branching, "sound": lambda *_: {}, "other": hiding}
+    sets = {name: meshcut.Evaluation(function, [batch(0)]) for name, function in functions.items()}
+    with pytest.raises(BadInput, match=r"(?s)2 problems.*is_small.*nonzero"):
+        initial_state(meshcut.torch.job({"data": 1}, bag, step_of_bag, batch, evaluations=sets))

@@ -99,8 +99,11 @@ class Job:
     """Each n from which `batch(n)` has other shapes than before. A `Feed` or a `Schedule` brings its own."""
     for_shapes: Callable[[int], "Job"] | None = None
     """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
-    prepare_batches: Callable[[], None] | None = None
-    """Does the slow work that a front end's first batch would, and reads no data. A loader calls it while it waits."""
+    prepare_batches: Callable[..., None] | None = None
+    """Does the slow work that a front end's first batch would. A loader calls it while it waits.
+
+    It may be given a check of the data, which it calls with a function of batches before that work.
+    """
     read_data: Callable[[Callable[[], Any]], Any] | None = None
     """Calls a function that reads the job's sources, among the settings that a front end gives to `batch`."""
     afresh: Callable[["Job"], "Job"] | None = None

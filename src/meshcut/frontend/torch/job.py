@@ -23,7 +23,7 @@ from meshcut.frontend.torch.eager import EagerPyTorch
 from meshcut.frontend.torch.exports.describe import describe_folder
 from meshcut.frontend.torch.exports.preprocessing import Preprocessing
 from meshcut.frontend.torch.recording.program import Program
-from meshcut.frontend.torch.recording.recorded_run import RecordedRun
+from meshcut.frontend.torch.recording.recorded_run import DataCheck, RecordedRun
 from meshcut.frontend.torch.recording.recorder import SCHEDULED
 from meshcut.frontend.torch.recording.skipped_steps import STATE_OF_PYTHON
 from meshcut.frontend.torch.recording.unmade import flags_for
@@ -174,6 +174,7 @@ class _Translation:
         self._is_pure, self.shapes = is_pure, list[Batches]()
         """The batch function, once for each of its shapes."""
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
+        self._check: DataCheck | None = None
         self._programs: dict[tuple[int, tuple[str, ...]], Program] = {}
 
     def add_evaluation(self, name: str, given: Evaluation) -> Callable[[int], Evaluation]:
@@ -240,14 +241,15 @@ class _Translation:
     def wall(self) -> Wall:
         """What the host's code runs behind. It has to know the step, so a batch loader records that too."""
         with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
-            recorded_run = RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make())
+            recorded_run = RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make(), self._check)
             return Wall(recorded_run, self.evaluations, self._is_pure)
 
     @property
     def is_recorded(self) -> bool:
         return "wall" in vars(self)
 
-    def prepare_batches(self) -> None:
+    def prepare_batches(self, check: DataCheck | None = None) -> None:
+        self._check = check
         _ = self.wall
 
     def read_data(self, read: Callable[[], T]) -> T:

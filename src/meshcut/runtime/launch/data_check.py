@@ -7,10 +7,12 @@ command's may round differently. So a difference that it finds counts only if a 
 """
 
 import contextlib
+import dataclasses
 import functools
 import os
 import subprocess
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import msgspec
 import xxhash
@@ -24,16 +26,17 @@ from meshcut.data.answers import parse_answers
 from meshcut.data.converting import converted
 from meshcut.data.cursor import Cursor, Cursors
 from meshcut.data.old_places import OldPlaces
-from meshcut.data.reading import feed_of
+from meshcut.data.reading import Through, feed_of
 from meshcut.data.resuming import fingerprints_of
 from meshcut.data.seeding import mixed
 from meshcut.data.sources import Source, Streamed, recording_sources
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import BadInput, MeshcutError, Refusals
 from meshcut.job import Job, hashing
 from meshcut.job.data_sample import DataSample
 from meshcut.job.first_batches import require_steady_leaves
 from meshcut.job.going_on import GoingOn, Old
 from meshcut.job.hashes import DataRecord
+from meshcut.job.user_code import user_code
 from meshcut.project.code import JobCode
 from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.launch.beginning import Beginning
@@ -58,16 +61,28 @@ class DataCheck:
     ) -> None:
         unseen_errors.raise_those_before(getattr(training.job, "batch", None), training.steps)
         self.sample: DataSample = {}
+        is_new, checked = not (beginning.step or training.caller_port or training.inspect), list[object]()
+
+        def check(batch: Callable[[int], Any], refusals: Refusals) -> None:
+            """A front end's own batches take long to begin, so it lends those that they are made of."""
+            checked.append(lent := dataclasses.replace(job, batch=Through(job.batch, batch)))
+            with refusals.part():
+                _require_same(_hash_first_batch(lent), _hash_first_batch(lent))
+            with refusals.part():
+                require_steady_leaves(lent, training.steps)
+
         with recording_sources() as called:
+            if job.prepare_batches and is_new:
+                with user_code("running batch(0)", remedy=""):
+                    job.prepare_batches(check)
             self.data_hash = _hash_first_batch(job, self.sample)
             """The `Invocation.data_hash` to record. It stays the run's own while the data does."""
-        if _hash_first_batch(job) != self.data_hash:
-            raise BadInput(
-                "Two calls of batch(0) gave different values, so a resumed run would see other data. "
-                "Make each batch from its step alone, as with np.random.default_rng(step)."
-            )
-        if not (beginning.step or training.caller_port or training.inspect):
-            require_steady_leaves(job, training.steps)
+        with Refusals() as refusals:
+            with refusals.part():
+                _require_same(self.data_hash, _hash_first_batch(job))
+            if is_new and not checked:
+                with refusals.part():
+                    require_steady_leaves(job, training.steps)
         self._job, self._training, self._beginning, self._feed = job, training, beginning, feed_of(job.batch)
         self._sources = [*sources, *called]
         every = [*self._sources, *(self._feed.given if self._feed else ())]
@@ -255,6 +270,14 @@ class _Failed(Exception):
 def _slurm_allocation() -> SlurmAllocation | None:
     job = os.environ.get("SLURM_JOB_ID")
     return SlurmAllocation(job, os.environ.get("SLURM_RESTART_COUNT", "0")) if job else None
+
+
+def _require_same(first: str, again: str) -> None:
+    if first != again:
+        raise BadInput(
+            "Two calls of batch(0) gave different values, so a resumed run would see other data. "
+            "Make each batch from its step alone, as with np.random.default_rng(step)."
+        )
 
 
 def _hash_first_batch(job: Job, sample: DataSample | None = None) -> str:

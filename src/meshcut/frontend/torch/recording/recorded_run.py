@@ -6,7 +6,7 @@ host's code can run among them (wall.py), and so that more can be recorded.
 
 import contextlib
 import copy
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -16,12 +16,12 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from meshcut.data.sources import unrecorded
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import BadInput, MeshcutError, Refusals
 from meshcut.frontend.torch.batches.delivery import Batches, Evaluations, leaves_of
 from meshcut.frontend.torch.recording.branches import GUARD
 from meshcut.frontend.torch.recording.changing import Changing
 from meshcut.frontend.torch.recording.joining import results, selected
-from meshcut.frontend.torch.recording.recorded import Phase, Recorded
+from meshcut.frontend.torch.recording.recorded import Moment, Phase, Recorded
 from meshcut.frontend.torch.recording.recorder import Recorder
 from meshcut.frontend.torch.recording.rewinding import Rewinding
 from meshcut.frontend.torch.recording.skipped_steps import MoreState, SkippedSteps
@@ -39,6 +39,9 @@ from meshcut.frontend.torch.tracing.session import Code, generators
 from meshcut.project.own_code import is_users_file, loaded_namespaces
 from meshcut.system.garbage import without_garbage_collection
 
+DataCheck = Callable[[Callable[[int], Any], Refusals], None]
+"""Takes a function that returns the arrays of a training batch."""
+
 
 class RecordedRun:
     """The recordings of a job. `shapes` has its batch function once for each shape, in the run's order."""
@@ -51,8 +54,15 @@ class RecordedRun:
     _replay: Replay
     _flags: Sequence[str] = ()
 
-    def __init__(self, code: Code, shapes: Sequence[Batches], evaluations: Evaluations, seeds: Seeds = ()) -> None:
-        """The `seeds` were set before `make`."""
+    def __init__(
+        self,
+        code: Code,
+        shapes: Sequence[Batches],
+        evaluations: Evaluations,
+        seeds: Seeds = (),
+        check: DataCheck | None = None,
+    ) -> None:
+        """The `seeds` were set before `make`. `check` is called between that and the first step."""
         self.evaluations, self._changing, is_done = dict(evaluations), Changing(), False
         key, first_hook, made = jax.eval_shape(jax.random.key, 0), RemovableHandle.next_id, None
         namespaces = [x for x in loaded_namespaces().values() if is_users_file(x.get("__file__"))] + code.namespaces
@@ -67,7 +77,7 @@ class RecordedRun:
                         self.seeds = self._replay.seeds_of_run(seeds)
                     if not made:
                         with rewinding.lasting():
-                            self._prepare_batches(shapes)
+                            self._prepare_batches(shapes, check)
                     with self._adopting(), self._replay:
                         of_callbacks = self.recorder.before_callbacks
                         self.recorder.begin()
@@ -95,16 +105,26 @@ class RecordedRun:
             if not (self._replay.memory.real_writes and self.recorder.needs_adoption(self.start.moment)):
                 raise
 
-    def _prepare_batches(self, shapes: Sequence[Batches]) -> None:
+    def _prepare_batches(self, shapes: Sequence[Batches], check: DataCheck | None) -> None:
         """Makes the batches whose shapes are recorded."""
-        session, others = self.recorder.session, [*shapes[1:], *(each for _, each in self.evaluations.values())]
-        snapshots = [session.code.snapshot(), session.snapshot()] if others else []
-        for batches in others:
-            with unrecorded() if batches.is_numbered else contextlib.nullcontext():
-                batches.prepare()
+        with Refusals() as refusals:
+            if others := [*shapes[1:], *(each for _, each in self.evaluations.values())]:
+                with self._unseen_by_the_first_step():
+                    for batches in others:
+                        with refusals.part(), unrecorded() if batches.is_numbered else contextlib.nullcontext():
+                            batches.prepare()
+            with refusals.part():
+                shapes[0].prepare()
+                if check:
+                    with self._unseen_by_the_first_step(), unrecorded():
+                        check(shapes[0], refusals)
+
+    @contextlib.contextmanager
+    def _unseen_by_the_first_step(self) -> Iterator[None]:
+        snapshots = [self.recorder.session.code.snapshot(), self.recorder.session.snapshot()]
+        yield
         for snapshot in snapshots:
-            snapshot.restore()  # The first step must not see what a later batch has set.
-        shapes[0].prepare()
+            snapshot.restore()
 
     def _record(self, shapes: Sequence[Batches]) -> bool:
         """Returns False if it has found that more has to be in the state."""
@@ -120,7 +140,7 @@ class RecordedRun:
                 if not (step := self._with_new_shapes(batches) if batches.number else self._after_first(batches)):
                     return False
                 moment = recorder.moment()
-                evaluated = {name: recorder.evaluate(*each, moment) for name, each in self.evaluations.items()}
+                evaluated = self._evaluated_at(moment)
             except MeshcutError as error:
                 error.args = (f"With the shapes of batch({batches.number}): {error}",) if batches.number else error.args
                 raise
@@ -132,6 +152,14 @@ class RecordedRun:
         self.steady = [replace(phase, evaluated=phase.evaluated.copy()) for phase in self.phases]
         """The phases as they were recorded, before those of other moments were merged into them."""
         return True
+
+    def _evaluated_at(self, moment: Moment) -> dict[str, Recorded]:
+        evaluated = {}
+        with Refusals() as refusals:
+            for name, each in self.evaluations.items():
+                with refusals.part(), self._replay.raising_caught_refusals():
+                    evaluated[name] = self.recorder.evaluate(*each, moment)
+        return evaluated
 
     def _follow_skipped_steps(self, flags: Sequence[str] = ()) -> bool:
         """Returns False if it has found that more has to be in the state."""

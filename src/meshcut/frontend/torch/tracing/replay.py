@@ -12,8 +12,8 @@ backward pass, the barriers of checkpointing, random numbers, and the errors tha
 
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, ExitStack, nullcontext
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import cache, partial, reduce
 from typing import Any, Self
 from unittest import mock
@@ -96,6 +96,17 @@ class Replay(Interpreter):
 
     def __exit__(self, kind: Any, error: Any, traceback: Any) -> None:
         self._exit.close()
+        self._raise_caught_refusal(error)
+
+    @contextmanager
+    def raising_caught_refusals(self) -> Iterator[None]:
+        """Returns a context that ends as this one does, so that more can be recorded after a refusal."""
+        try:
+            yield
+        finally:
+            self._raise_caught_refusal(sys.exception())
+
+    def _raise_caught_refusal(self, error: BaseException | None) -> None:
         refusal, self._refusal = self._refusal, None
         # Code that caught the refusal has taken a path that it would not take in eager PyTorch.
         if refusal and refusal is not error and (error is None or isinstance(error, Exception)):
