@@ -140,3 +140,19 @@ That would add an estimated 70% to attention's time, or lose cuDNN altogether, t
 
 At 147b22a5 the 156 tests of `tests/passes/test_attention.py`, `tests/torch/test_attention.py` and the near misses pass. They fuse the unchanged attention of Flax's linen and NNX, Equinox, `jax.nn` and Transformers.
 That of [two models which the pass had never seen](gpu-module.md#two-models-that-were-not-used-in-tuning) reached cuDNN at the first try.
+
+## Sinks, caps, two products and switched masks
+
+Of Transformers' newer models, gpt-oss and Gemma 2 were not fused at all. Packed documents and Llama 4's chunks were, but with a mask of all pairs, which no fast kernel takes.
+
+| Case | What we did | What we did not |
+|---|---|---|
+| A sink as a column | Before matching, the softmax is respelled on the scores and the column apart, in both passes. It then equals the spelling with a term in the total. | Layouts with one more key than the values have. Every move would have needed that case. |
+| A sink in the total | Only a single term can be divided by. So the total is an atom `Z`, and the sink's exponential is read as `Z - sum(X)`. A gradient through the maximum then cancels as before. | Scaling the rounded result by `sigmoid(lse - sink)` outside the kernel. It rounds twice, and needs a gradient for the log-sum-exp. |
+| The sink's gradient | It is minus the sink's weight times `dout . out`, in plain operations. Nothing cancels there, so the rounded result will do. | A fourth result of the backward primitive, in three kernels. |
+| A cap | The tanh is an atom, and the scores' gradient must have its slope. | The GPU's own tanh. Its 11 bits, times a cap of 50, would move a weight by 2%. |
+| Two products | They become one over joined features, and the gradients are sliced and summed. | With grouped heads as well, the numerical check samples the two sums differently, and so refuses. |
+| A flag that chooses a mask | A test may hold *unless* another does that is the same for all keys. Its range is then opened at run time. | Evaluating the mask for each layer when compiling, which fails for a flag from the batch. |
+| Packed documents | We had guessed that the documents' numbers were the obstacle. But Transformers also compares the 64-bit *positions*, through gathers that change nothing. The gathers are dropped, and bounds show that the integers fit in 32 bits. | Ranks in place of positions, which need a sort in every layer. |
+
+`python -m tests.fuzz.attention 1000 COUNT` draws these. Of 280 programs, 220 were fused and none gave another result. In a few, plain `jax.jit` itself gave NaN, where its eager run agreed with the fused code.

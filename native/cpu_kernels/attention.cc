@@ -71,6 +71,7 @@ class Scorer {
                             [to = scores_, scale = attention_.scale](int64_t key, int64_t i, Floats sums) {
                               store(to + key * kBlock + i, sums * scale);
                             });
+    if (attention_.cap) apply_cap(queries);
     mask_.apply(queries, keys_, allowed, scores_);
   }
 
@@ -80,6 +81,7 @@ class Scorer {
   QueryBlock queries_[kMostQueryBlocks];
   KeyBlock keys_;
   alignas(kLineBytes) float scores_[kBlock * kBlock];
+  alignas(kLineBytes) float slopes_[kBlock * kBlock];  // The cap's derivative at each score.
 
   // Returns the place of a query's shift and total.
   int64_t place_of(const QueryBlock& block, int64_t i) const {
@@ -87,6 +89,17 @@ class Scorer {
   }
 
  private:
+  void apply_cap(const QueryBlock& queries) {
+    const float cap = attention_.cap, inverse = 1 / cap;
+    for (int64_t i = 0, end = keys_.count * kBlock; i < queries.count; i += kFloatLanes) {
+      for (int64_t at = i; at < end; at += kBlock) {
+        const Floats squashed = hyperbolic_tangent(load(scores_ + at) * inverse);
+        store(scores_ + at, squashed * cap);
+        store(slopes_ + at, (1 - squashed) * (1 + squashed));
+      }
+    }
+  }
+
   float reach() const {
     const Attention& a = attention_;
     const auto of_queries = [&](const void* array, int64_t features) {
@@ -150,7 +163,10 @@ class Forward : Scorer<Stored> {
   void begin(const QueryBlock& block, State& state) {
     state.q = rows(block, attention_.features).transposed_as_right(typed(attention_.q), state.q_room);
     Base::clear(state.sums, attention_.value_features);
-    for (int64_t i = 0; i < kBlock; ++i) state.maxima[i] = -INFINITY, state.totals[i] = 0;
+    for (int64_t i = 0; i < kBlock; ++i) {
+      const float sink = state.maxima[i] = mask_.sink(block, i);
+      state.totals[i] = sink == -INFINITY ? 0 : 1 + (sink - sink);  // It is NaN for a sink that is not finite.
+    }
     state.put_off = -INFINITY;
   }
 
@@ -372,13 +388,15 @@ class Backward : Scorer<Stored> {
   void differentiate(const State& state, int64_t i, bool has_replaced) {
     const Floats shift = load(state.shifts + i), inverse = load(state.inverse_totals + i), mean = load(state.means + i);
     const float scale = attention_.scale;
+    const bool has_cap = attention_.cap;
 #pragma GCC unroll 2
     for (int64_t key = 0, keys = keys_.count; key < keys; key += kTerms<Stored>) {
       Floats gradients[kTerms<Stored>] = {};
       for (int term = 0; term < kTerms<Stored> && key + term < keys; ++term) {
         const int64_t row = (key + term) * kBlock;
         const Floats weight = exponential(load(scores_ + row + i) - shift) * inverse;
-        const Floats gradient = weight * ((load(d_scores_ + row + i) - mean) * scale);
+        Floats gradient = weight * ((load(d_scores_ + row + i) - mean) * scale);
+        if (has_cap) gradient *= load(Base::slopes_ + row + i);
         gradients[term] = has_replaced ? mask_.where_allowed(row + i, gradient, Floats{}) : gradient;
         store_terms<Stored>(scores_ + row, i, weight);
         store_terms<Stored>(d_scores_ + row, i, gradients[term]);

@@ -33,9 +33,9 @@ struct Attention {
   void* out;
   float *shift, *total;  // [batch..., head, group, query]. A weight is exp(score - shift) / total.
 
-  float scale, fill;
+  float scale, fill, cap;
   bool adds_fill, biases_fill, zeroes_empty_rows, rounds_weights;
-  ScoreArray<float> bias;
+  ScoreArray<float> bias, sink;
   ScoreArray<int8_t> mask;
   std::span<const Range> ranges;
 

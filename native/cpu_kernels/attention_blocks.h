@@ -22,6 +22,17 @@ namespace {
   return x < -87.4f ? Floats{} : result;
 }
 
+// Returns tanh(x), by Cephes's polynomial near zero and by the exponential elsewhere.
+[[gnu::always_inline]] inline Floats hyperbolic_tangent(Floats x) {
+  const auto fma = [](Floats a, Floats b, Floats c) { return multiply_add<float>(a, b, c); };
+  const Floats square = x * x, size = x < 0 ? -x : x;
+  Floats sum = splat(-5.70498872745e-3f);
+  constexpr float coefficients[] = {2.06390887954e-2f, -5.37397155531e-2f, 1.33314422036e-1f, -3.33332819422e-1f};
+  for (const float coefficient : coefficients) sum = fma(sum, square, splat(coefficient));
+  const Floats far = 1 - 2 / (exponential(size + size) + 1);
+  return size >= 0.625f ? (x < 0 ? -far : far) : fma(sum * square, x, x);
+}
+
 // Word k of row i of a left operand is at words[i * row_step + k * word_step].
 struct Left {
   const float* words;

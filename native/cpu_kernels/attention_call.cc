@@ -39,8 +39,9 @@ class Buffers {
 };
 
 ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::RemainingArgs operands,
-                  ffi::RemainingRets results, bool backward, float scale, float fill, bool adds_fill, bool biases_fill,
-                  bool zeroes_empty_rows, bool rounds_weights, bool has_bias, bool has_mask, int64_t range_count) {
+                  ffi::RemainingRets results, bool backward, float scale, float fill, float cap, bool adds_fill,
+                  bool biases_fill, bool zeroes_empty_rows, bool rounds_weights, bool has_bias, bool has_mask,
+                  bool has_sink, int64_t range_count) {
   const size_t batch_rank = k.dimensions().size() - 3;
   Attention attention{};
   attention.type = element_of(q.element_type()).value();
@@ -56,6 +57,7 @@ ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::Rem
   attention.v = v.untyped_data();
   attention.scale = scale;
   attention.fill = fill;
+  attention.cap = cap;
   attention.adds_fill = adds_fill;
   attention.biases_fill = biases_fill && has_bias;
   attention.zeroes_empty_rows = zeroes_empty_rows;
@@ -76,6 +78,7 @@ ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::Rem
     for (auto* array : {&range.low, &range.high, &range.position}) buffers.take_operand(*array);
   }
   attention.ranges = std::span(ranges, range_count);
+  if (has_sink) buffers.take_operand(attention.sink);
   run(attention);
   return unless_halted();
 }
@@ -92,12 +95,14 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutAttend, attend,
                                   .Attr<bool>("backward")
                                   .Attr<float>("scale")
                                   .Attr<float>("fill")
+                                  .Attr<float>("cap")
                                   .Attr<bool>("adds_fill")
                                   .Attr<bool>("biases_fill")
                                   .Attr<bool>("zeroes_empty_rows")
                                   .Attr<bool>("rounds_weights")
                                   .Attr<bool>("has_bias")
                                   .Attr<bool>("has_mask")
+                                  .Attr<bool>("has_sink")
                                   .Attr<int64_t>("ranges"));
 
 }  // namespace meshcut

@@ -85,6 +85,7 @@ class Mask {
     reach_ = reach;
     bias_ = {attention_, attention_.bias, head};
     mask_ = {attention_, attention_.mask, head};
+    sink_ = {attention_, attention_.sink, head};
     for (int r = 0; r < ranges_; ++r) {
       low_[r] = {attention_, attention_.ranges[r].low, head};
       high_[r] = {attention_, attention_.ranges[r].high, head};
@@ -115,6 +116,11 @@ class Mask {
       const HeadArray<int32_t>& array = position_[r];
       gather(block.position[r], block.count, [&](int64_t i) { return array.data[(first + i) * array.key_stride]; });
     }
+  }
+
+  // Returns the score of a query's sink, which is minus infinity if there is none.
+  float sink(const QueryBlock& block, int64_t i) const {
+    return sink_.data && i < block.count ? sink_.data[sink_.row(block, i)] : -INFINITY;
   }
 
   // Returns which pairs of a block are allowed. It may say kSome of a block that has none.
@@ -228,7 +234,7 @@ class Mask {
   const Attention& attention_;
   const int ranges_;
   float reach_;
-  HeadArray<float> bias_;
+  HeadArray<float> bias_, sink_;
   HeadArray<int8_t> mask_;
   HeadArray<int32_t> low_[kMostRanges], high_[kMostRanges], position_[kMostRanges];
   alignas(kLineBytes) float biases_[kBlock * kBlock];

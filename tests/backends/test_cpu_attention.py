@@ -30,21 +30,25 @@ def band(queries, keys, lowest, highest):
 
 def textbook(form, q, k, v, dout, *extras):
     q, k, v, dout = (each.astype(np.float64) for each in (q, k, v, dout))
-    bias, mask, ranges, _ = form.extras(extras)
-    scores = (np.einsum("...shgd,...thd->...hgst", q, k) * form.scale).astype(np.float32)
+    bias, mask, ranges, sink = form.extras(extras)
+    scores = np.einsum("...shgd,...thd->...hgst", q, k) * form.scale
+    slopes = 1 - np.tanh(scores / form.cap) ** 2 if form.cap else 1
+    scores = (form.cap * np.tanh(scores / form.cap) if form.cap else scores).astype(np.float32)
     scores = scores if bias is None or form.biases_fill else scores + bias
     allowed = np.True_ if mask is None else mask
     for low, high, position in ranges:
         allowed = allowed & (low <= position) & (position <= high)
     scores = np.where(allowed, scores, np.float32(form.fill) + (scores if form.adds_fill else 0))
     scores = (scores + bias if form.biases_fill else scores).astype(np.float64)
-    weights = np.exp(scores - scores.max(-1, keepdims=True))
-    weights /= weights.sum(-1, keepdims=True)
+    sink = -np.inf if sink is None else sink
+    top = np.maximum(scores.max(-1, keepdims=True), sink)
+    weights = np.exp(scores - top)
+    weights /= weights.sum(-1, keepdims=True) + np.exp(sink - top)
     if form.zeroes_empty_rows:
         weights = np.where((scores == -np.inf).all(-1, keepdims=True), 0, weights)
     of_weights = np.einsum("...shge,...the->...hgst", dout, v)
     of_scores = weights * (of_weights - (weights * of_weights).sum(-1, keepdims=True)) * form.scale
-    of_scores = np.where(allowed | form.adds_fill, of_scores, 0)
+    of_scores = np.where(allowed | form.adds_fill, of_scores, 0) * slopes
     return [
         np.einsum("...hgst,...the->...shge", weights, v),
         np.einsum("...hgst,...thd->...shgd", of_scores, k),
@@ -113,6 +117,14 @@ def test_16_bit_gradients_survive_a_sink_and_offsets(code, dtype, length):
         executable = executable or one_device.compile_local(both_ways(form, code), arrays)
         for got, want in zip(one_device.run(executable, arrays), textbook(form, *arrays), strict=False):
             assert np.linalg.norm(got - want) < 4 * float(jnp.finfo(dtype).eps) * np.linalg.norm(want)
+
+
+@pytest.mark.parametrize("cap", [0.0, 0.7, 1e5])
+@pytest.mark.parametrize(("dtype", "rounds"), [("float32", False), ("bfloat16", True)])
+def test_a_cap_and_sinks_beside_rows_that_see_no_key(cap, dtype, rounds, instruction_sets):
+    sinks = np.float32([2, -1, 300, -300, 0, -np.inf]).reshape(2, 3, 1, 1)
+    options = {"ranges": 1, "cap": cap, "has_sink": True, "rounds_weights": rounds, "fill": LOWEST}
+    assert_right(instruction_sets, operands(dtype, groups=3), [*band(150, 150, -90, -5), sinks], **options)
 
 
 def test_a_window_in_a_long_sequence(instruction_sets):

@@ -68,8 +68,8 @@ def unpadded(number, documents):
     return causal(number, documents) & (documents != 1)[:, None, None, :]
 
 
-def with_sink(scores):
-    return jax.nn.softmax(jnp.concatenate([scores, jnp.ones((*scores.shape[:-1], 1))], -1))[..., :-1]
+def with_sink(scores, count=1):
+    return jax.nn.softmax(jnp.concatenate([scores, jnp.ones((*scores.shape[:-1], count))], -1))[..., :-count]
 
 
 def attention(x, w, number, documents, mask=causal, softmax=jax.nn.softmax, cap=None, is_added=False):
@@ -94,9 +94,12 @@ ATTENTIONS = {
     "window": (partial(attention, mask=window), WINDOW_KEYS),
     "alternating": (partial(attention, mask=alternating), (WINDOW_KEYS + CAUSAL_KEYS) / 2),
     "packed": (partial(attention, mask=packed), CAUSAL_KEYS),
+    "positions": (partial(attention, mask=lambda _, ids: ids[:, None, None] <= ids[:, None, :, None]), CAUSAL_KEYS),
     "padded": (partial(attention, mask=unpadded), CAUSAL_KEYS),
     "cap": (partial(attention, cap=30.0), CAUSAL_KEYS),
     "sink": (partial(attention, mask=window, softmax=with_sink), WINDOW_KEYS),
+    "two sinks": (partial(attention, softmax=partial(with_sink, count=2)), CAUSAL_KEYS),
+    "clipped": (partial(attention, softmax=lambda x: jax.nn.softmax(jnp.minimum(x, 30))), CAUSAL_KEYS),
     "library": (library, WINDOW_KEYS),
 }
 CHECKPOINTS = {
@@ -246,7 +249,14 @@ def test_the_large_jobs_have_the_flops_of_their_formula(name):
 
 @pytest.mark.parametrize(
     ("name", "as_written", "reason"),
-    [("causal", False, None), ("causal", True, "--as-written"), ("sink", False, "as a sink"), ("cap", False, "tanh")],
+    [
+        ("causal", False, None),
+        ("causal", True, "--as-written"),
+        ("sink", False, None),
+        ("cap", False, None),
+        ("two sinks", False, "number of its scores"),
+        ("clipped", False, "min"),
+    ],
 )
 def test_attention_that_is_not_fused_has_its_warning_and_the_same_flops(name, as_written, reason):
     layer, keys = ATTENTIONS[name]

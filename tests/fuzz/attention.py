@@ -37,7 +37,32 @@ MASKS = (  # Each takes the positions and the tokens of the queries and of the k
 )
 
 
-def draw_attention(rng, heads, group):
+FIRST_MODERN_SEED = 1000
+"""From here on, attention may have a cap, a sink, a second product, and masks that a flag chooses."""
+FLAGS = (lambda a: a[0, 0, 0, 0] > 1, lambda a: a[:, :, :1] > 1, lambda a: a > 1)
+SWITCHES = (
+    lambda flag, x, y: x | flag,
+    lambda flag, x, y: ~(flag & ~x) & y,
+    lambda flag, x, y: jnp.where(flag, x, y),
+    lambda flag, x, y: jnp.where(flag, x & y, ~y),
+    lambda flag, x, y: (x & flag) | (y & ~flag),
+    lambda flag, x, y: ~((x | flag) & y),
+)
+
+
+def draw_switched_mask(rng):
+    switch, flag, (first, second) = rng.choice(SWITCHES), rng.choice(FLAGS), rng.sample(MASKS, 2)
+    return lambda *given: switch(flag(given[2]), first(*given), second(*given))
+
+
+def with_sink(softmax, kind, sink, scores):
+    if kind == "total":
+        top = jnp.maximum(scores.max(-1, keepdims=True), sink)
+        return jnp.exp(scores - top) / (jnp.exp(scores - top).sum(-1, keepdims=True) + jnp.exp(sink - top))
+    return softmax(jnp.concatenate([scores, jnp.broadcast_to(sink, (*scores.shape[:-1], 1))], -1))[..., :-1]
+
+
+def draw_attention(rng, heads, group, is_modern=False):
     """Returns a function of q [b, s, heads * group, d], of k and v [b, t, heads, d], and of the tokens."""
     sharing, softmax, scale_at = (
         rng.choice(["repeat", "tile", "reshape", "merge"]),
@@ -46,30 +71,37 @@ def draw_attention(rng, heads, group):
     )
     fill, is_added = rng.choice([-3.0, -30.0, -1e9, LOWEST, -np.inf]), rng.random() < 0.4
     steps = [rng.sample(MASKS, rng.randint(1, 2)) for _ in range(rng.choice([0, 1, 1, 1, 2]))]
+    cap, sink, is_latent = None, None, False
+    if is_modern:
+        cap, sink = rng.choice([None, None, 0.8, 30.0]), rng.choice([None, "total", "column"])
+        is_latent = not cap and rng.random() < 0.5
+        steps = [[draw_switched_mask(rng) if rng.random() < 0.5 else mask for mask in masks] for masks in steps]
 
     def scaled(place, x):
         return x * 0.75 if place == scale_at else x
 
-    def weigh(scores, tokens):
+    def weigh(scores, tokens, q, k):
         s, t = scores.shape[-2:]
         given = jnp.arange(s)[:, None], jnp.arange(t), tokens[:, None, :s, None], tokens[:, None, None, :t]
-        scores = scaled(2, scores)
+        scores = scaled(2, scores + jnp.einsum("bsnd,btd->bnst", jnp.sin(q), k[:, :, 0]) if is_latent else scores)
+        scores = cap * jnp.tanh(scores / cap) if cap else scores
         for masks in steps:
             allowed = reduce(jnp.logical_and, (mask(*given) for mask in masks))
             scores = scores + jnp.where(allowed, 0, fill) if is_added else jnp.where(~allowed, fill, scores)
-        return softmax(scaled(3, scores))
+        return (partial(with_sink, softmax, sink, q[0, 0, :, :1, None]) if sink else softmax)(scaled(3, scores))
 
     def attention(q, k, v, tokens):
+        given = tokens, q, k
         q, k, (b, s, n, _), t = scaled(0, q), scaled(1, k), q.shape, k.shape[1]
         if sharing == "reshape":
             scores = jnp.einsum("bshgd,bthd->bhgst", q.reshape(b, s, heads, group, -1), k)
-            weights = weigh(scores.reshape(b, n, s, t), tokens).reshape(scores.shape)
+            weights = weigh(scores.reshape(b, n, s, t), *given).reshape(scores.shape)
             return jnp.einsum("bhgst,bthd->bshgd", weights, v).reshape(b, s, n, -1)
         k, v = (jnp.tile(x, (group, 1)) if sharing == "tile" else jnp.repeat(x, group, 2) for x in (k, v))
         q, k, v = (
             x.swapaxes(1, 2).reshape(*([-1] if sharing == "merge" else [b, n]), *x.shape[1::2]) for x in (q, k, v)
         )
-        weights = weigh((q @ k.mT).reshape(b, n, s, t), tokens).reshape(*q.shape[:-1], t)
+        weights = weigh((q @ k.mT).reshape(b, n, s, t), *given).reshape(*q.shape[:-1], t)
         return (weights @ v).reshape(b, n, s, -1).swapaxes(1, 2)
 
     return attention
@@ -81,7 +113,10 @@ def run_seed(seed):
     batch, heads, group, width = (rng.choice([1, 2, 3, 4]) for _ in range(4))
     queries = rng.choice([2, 4, 6, 7, 8, 12])
     keys = queries if rng.random() < 0.7 else rng.choice([2, 3, 8, 12])
-    attention, surroundings = draw_attention(rng, heads, group), rng.choice(list(SURROUNDINGS.values()))
+    attention, surroundings = (
+        draw_attention(rng, heads, group, seed >= FIRST_MODERN_SEED),
+        rng.choice(list(SURROUNDINGS.values())),
+    )
 
     def loss(weights, x, tokens):
         def layer(x, w):
@@ -98,6 +133,9 @@ def run_seed(seed):
     if not (fused := written.attempt(FuseAttention())):
         return left_alone(written.graph)[0].reason
     got, wanted = (run_on_one_device(each, arguments) for each in (partial(evaluate, fused.graph), step))
+    if seed >= FIRST_MODERN_SEED and np.isnan(wanted[0]).any() and not np.isnan(got[0]).any():
+        with jax.disable_jit():  # XLA may compute a score twice, and the gradient of a maximum then finds no tie.
+            wanted = step(*map(jnp.asarray, arguments))
     assert_all_close(*([np.concatenate(list(map(np.ravel, each)))] for each in (got, wanted)), 1e-3, f"seed {seed}")
     return None
 

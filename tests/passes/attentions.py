@@ -113,6 +113,63 @@ def in_jax(q, k, v, tokens, **options):
     return jax.nn.dot_product_attention(q, k[:, :, :2], v[:, :, :2], **options)
 
 
+def as_column(sink, softmax=jax.nn.softmax, is_first=False, mask=causal):
+    def attention(q, k, v, tokens):
+        def with_sink(scores):
+            column = jnp.broadcast_to(sink(q), (*scores.shape[:-1], 1)).astype(scores.dtype)
+            weights = softmax(jnp.concatenate([column, scores] if is_first else [scores, column], -1))
+            return weights[..., 1:] if is_first else weights[..., :-1]
+
+        return textbook(mask, with_sink)(q, k, v, tokens)
+
+    return attention
+
+
+def in_total(sink, keep=lambda top: top):
+    def attention(q, k, v, tokens):
+        def with_sink(scores):
+            top = keep(jnp.maximum(scores.max(-1, keepdims=True), sink(q)))
+            weights = jnp.exp(scores - top)
+            return weights / (weights.sum(-1, keepdims=True) + jnp.exp(sink(q) - top))
+
+        return textbook(softmax=with_sink)(q, k, v, tokens)
+
+    return attention
+
+
+def latent(q, k, v, tokens, is_rotated_first=False):
+    """All heads share the keys' last two features."""
+    plain = jnp.einsum("bshk,bthk->bhst", q[..., :-2], k[..., :-2])
+    rotated = jnp.einsum("bshk,btk->bhst", q[..., -2:], k[:, :, 0, -2:])
+    scores = (rotated * 0.25 + plain / 4) if is_rotated_first else (plain + rotated) * 0.4
+    return jnp.einsum("bhst,bthk->bshk", jax.nn.softmax(causal(scores)), v)
+
+
+def absorbed(q, k, v, tokens):
+    """All heads share all the keys, whose first features are the values too."""
+    shared = k[:, :, 0]
+    scores = jnp.einsum("bshk,btk->bsht", q, shared) + jnp.einsum("bshk,btk->bsht", v[..., :2], k[:, :, 1, :2])
+    return jnp.einsum("bsht,btk->bshk", jax.nn.softmax(jnp.where(behind()[:, None] >= 0, scores, -np.inf)), shared)
+
+
+def learned(q):
+    return 2 * q[0, 0, :, 0, None, None]
+
+
+def capped(scores, tokens):
+    return causal(1.5 * jnp.tanh(scores / 1.5))
+
+
+def is_local(tokens):
+    return tokens[1, 1] > 0
+
+
+def by_index(tokens):
+    rows, places = jnp.arange(len(tokens))[:, None, None, None], jnp.arange(LENGTH)
+    documents = jnp.cumsum(tokens == 1, -1)
+    return documents[rows, places[:, None]] == documents[rows, places]
+
+
 CAUSAL, NO_BAND = (1 - LENGTH, 0), None
 FUSED = {  # Each has the band that it must be proved to have, and the number of arrays of all pairs that it may need.
     "textbook": (textbook(), CAUSAL, 0),
@@ -150,6 +207,29 @@ FUSED = {  # Each has the band that it must be proved to have, and the number of
     "two added": (textbook(lambda x, t: x + (jnp.where(behind() < 0, -8.0, 0) - 8.0 * ~is_real(t))), CAUSAL, 0),
     "added after a mask": (textbook(lambda x, t: causal(x, fill=-9.0) - 7.0 * ~is_real(t)), CAUSAL, 0),
     "alibi": (textbook(lambda x, t: causal(x - behind() * jnp.arange(4.0)[:, None, None] / 8)), CAUSAL, 1),
+    "latent": (latent, CAUSAL, 0),
+    "latent, the other way round": (partial(latent, is_rotated_first=True), CAUSAL, 0),
+    "latent and absorbed": (absorbed, CAUSAL, 0),
+    "a soft cap": (textbook(capped), CAUSAL, 0),
+    "a sink as a column": (as_column(learned), CAUSAL, 0),
+    "a sink as the first column": (as_column(learned, by_hand, is_first=True), CAUSAL, 0),
+    "a sink under a cap": (as_column(learned, mask=capped), CAUSAL, 0),
+    "a sink and empty rows": (as_column(learned, mask=lambda x, t: jnp.where(is_real(t), x, -np.inf)), NO_BAND, 0),
+    "a sink in the total": (in_total(learned), CAUSAL, 0),
+    "a sink under a fixed maximum": (in_total(learned, lax.stop_gradient), CAUSAL, 0),
+    "a sink of zero": (in_total(lambda q: 0.0, lax.stop_gradient), CAUSAL, 0),
+    "a window or none": (where(lambda t: (behind() >= 0) & (~is_local(t) | (behind() < 4))), CAUSAL, 0),
+    "a window that may hide": (where(lambda t: ~((behind() < 0) | (is_local(t) & (behind() >= 4)))), CAUSAL, 0),
+    "one of two masks": (where(lambda t: jnp.where(is_local(t), abs(behind() - 2) <= 2, behind() >= 0)), NO_BAND, 0),
+    "one of two added masks": (
+        textbook(
+            lambda x, t: x + jnp.where(is_local(t), *(jnp.where(m, 0, -1e9) for m in (is_real(t), behind() >= 0)))
+        ),
+        NO_BAND,
+        0,
+    ),
+    "queries that see all": (where(lambda t: (behind() >= 0) | is_real(t).mT), NO_BAND, 0),
+    "documents by index": (where(lambda t: (behind() >= 0) & by_index(t)), CAUSAL, 0),
     "linen": (partial(in_flax, nn), CAUSAL, 0),
     "equinox": (in_equinox, CAUSAL, 0),
     "jax.nn": (partial(in_jax, is_causal=True, local_window_size=(5, 0)), (-5, 0), 0),
@@ -214,7 +294,11 @@ LEFT_ALONE = {  # Each has some words of the reason.
         "different scores",
     ),
     "dropout": (textbook(softmax=dropped), "dropout"),
-    "a soft cap": (textbook(lambda x, t: 50 * jnp.tanh(x / 50)), "tanh"),
+    "a cap after the mask": (textbook(lambda x, t: 50 * jnp.tanh(causal(x) / 50)), "tanh"),
+    "a sink whose weight is used": (
+        as_column(learned, lambda x: (weights := jax.nn.softmax(x)) * weights[..., -1:]),
+        "scales its weights",
+    ),
     "a distant clip": (textbook(lambda x, t: jnp.minimum(x, 1e6)), "min"),
     "a threshold": (textbook(lambda x, t: jnp.where(x > 0, x, -1e9)), "depends on its scores"),
     "two fills": (textbook(lambda x, t: jnp.where(is_real(t), causal(x), -1e9)), "different scores"),

@@ -17,7 +17,7 @@ from meshcut.passes.attention import left_alone, masks, ranges
 from meshcut.passes.attention.algebra import Formula
 from meshcut.rules.attention.operation import Band
 from tests.fuzz.attention import run_seed
-from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH, SURROUNDINGS, causal, scanned, textbook
+from tests.passes.attentions import FUSED, LEFT_ALONE, LENGTH, SURROUNDINGS, behind, causal, scanned, textbook
 from tests.passes.support import as_written, assert_unchanged
 from tests.support.partitioned import assert_all_close, run_on_one_device
 
@@ -67,7 +67,52 @@ def test_in_any_surroundings(surroundings):
     assert_fused("packed", SURROUNDINGS[surroundings])
 
 
-@pytest.mark.parametrize("name", ["float32 softmax", "divided last", "widened and scaled", "jax.nn"])
+@pytest.mark.parametrize("surroundings", ["unrolled", "checkpoints", "saved matmuls", "an ensemble"])
+@pytest.mark.parametrize("name", ["a sink under a cap", "latent"])
+def test_todays_attention_in_other_surroundings(name, surroundings):
+    assert_fused(name, SURROUNDINGS[surroundings])
+
+
+WINDOWS = {  # Each takes the number of the layer, of which the odd ones have a window.
+    "a width": lambda number: behind() < jnp.where(number % 2, 4, LENGTH),
+    "a flag": lambda number: (number % 2 == 0) | (behind() < 4),
+    "two masks": lambda number: jnp.where(number % 2, behind() < 4, True),
+}
+
+
+@pytest.mark.parametrize("name", WINDOWS)
+def test_a_window_that_changes_by_layer_needs_no_array_and_is_priced_by_its_visible_keys(name):
+    def loss(x):
+        def layer(x, number):
+            mask = (behind() >= 0) & WINDOWS[name](number)
+            return textbook(lambda scores, _: jnp.where(mask, scores, -1e9))(x, 2 * x, jnp.sin(x), None), None
+
+        return jnp.square(jax.lax.scan(layer, x, jnp.arange(4))[0]).sum()
+
+    step, x = jax.value_and_grad(loss), np.random.default_rng(0).standard_normal((2, LENGTH, 2, 3), np.float32)
+    graph = as_written(step, x).then(FuseAttention()).graph
+    forms = [op.params["form"] for op in graph.walk() if op.name.startswith("attention")]
+    assert [(form.has_mask, form.density) for form in forms] == [(False, pytest.approx((136 + 58) / 512))] * 2
+    assert_all_close(*(run_on_one_device(each, [x]) for each in (partial(evaluate, graph), step)), 1e-4, name)
+
+
+@pytest.mark.parametrize("shift", [0, 40])
+def test_positions_of_64_bits_become_a_range_only_if_they_are_known_to_fit_in_32(shift):
+    def attention(q, k, v, tokens):
+        places = (tokens - 1).astype(np.int64) * 2**shift
+        allowed = places[:, None, None] > places[:, None, :, None] - (2**31 - 1)
+        return textbook(lambda scores, _: jnp.where(allowed, scores, -1e9))(q, k, v, None)
+
+    arguments = *np.random.default_rng(0).standard_normal((3, BATCH, LENGTH, HEADS, FEATURES), np.float32), TOKENS
+    with jax.enable_x64():
+        graph = as_written(attention, *arguments).then(FuseAttention()).graph
+        assert [op.params["form"].has_mask for op in graph.ops if op.name == "attention"] == [shift > 0]
+        assert_all_close(*(run_on_one_device(x, arguments) for x in (partial(evaluate, graph), attention)), 1e-4, "")
+
+
+@pytest.mark.parametrize(
+    "name", ["float32 softmax", "divided last", "widened and scaled", "jax.nn", "a sink under a cap", "latent"]
+)
 def test_in_bfloat16_under_checkpoints(name):
     assert_fused(name, SURROUNDINGS["checkpoints in a scan"], jnp.bfloat16)
 
@@ -154,7 +199,7 @@ def test_a_gradient_that_needs_no_result_is_fused_too():
     assert_unchanged(variant, gradient, [arrays])
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(6), 1007, 1030, 1058, 1124])
 def test_drawn_spellings(seed):
     assert run_seed(seed) is None
 
@@ -209,7 +254,7 @@ def test_the_check_stops_what_a_faulty_proof_lets_through(attention, place, name
 
 def test_the_report_names_what_is_fused_and_what_is_not():
     def both(q, k, v, tokens):
-        return FUSED["linen"][0](q, k, v, tokens) + LEFT_ALONE["a soft cap"][0](k, q, v, tokens)
+        return FUSED["linen"][0](q, k, v, tokens) + LEFT_ALONE["a cap after the mask"][0](k, q, v, tokens)
 
     step, (weights, x, tokens) = step_of(both)
     job = meshcut.Job({"x": 2}, lambda key: jnp.asarray(weights), lambda n: x, lambda w, x: step(w, x, tokens)[::-1])

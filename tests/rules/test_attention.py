@@ -43,6 +43,10 @@ CASES = {
     "only padding is empty": (Form(0.4, has_mask=True), [(ROWS * 7 + COLUMNS) % 5 < 2]),
     "a high fill": (KNOWN._replace(fill=-2.0), CAUSAL),
     "a small added fill": (PADDED._replace(fill=-3.0, adds_fill=True), LEFT_PADDED),
+    "a cap and sinks": (
+        PADDED._replace(cap=1.5, has_sink=True),
+        [*LEFT_PADDED, np.arange(6, dtype=np.float32).reshape(1, 2, 3, 1, 1)],
+    ),
     "a bias": (KNOWN._replace(has_bias=True), [np.float32(COLUMNS - ROWS) / 4, *CAUSAL]),
     "a bias after the mask": (
         KNOWN._replace(has_bias=True, biases_fill=True, fill=-2.0),
@@ -57,18 +61,21 @@ def arrays():
 
 
 def textbook(form, extras, q, k, v, dout):
-    bias, mask, ranges, _ = form.extras(extras)
+    bias, mask, ranges, sink = form.extras(extras)
     allowed = np.ones((1,) * 5, bool) if mask is None else mask
     for low, high, position in ranges:
         allowed = allowed & (low <= position) & (position <= high)
 
     def attention(q, k, v):
-        x = jnp.einsum("bshgd,bthd->bhgst", q, k) * form.scale + (0 if bias is None else bias)
+        x = jnp.einsum("bshgd,bthd->bhgst", q, k) * form.scale
+        x = (form.cap * jnp.tanh(x / form.cap) if form.cap else x) + (0 if bias is None else bias)
         scores = jnp.where(
             allowed, x, x + form.fill if form.adds_fill else form.fill + (bias if form.biases_fill else 0)
         )
         sees = allowed.any(-1, keepdims=True) | (not form.zeroes_empty_rows)
-        return jnp.einsum("bhgst,bthe->bshge", jax.nn.softmax(jnp.where(sees, scores, 0)) * sees, v)
+        sinks = jnp.broadcast_to(-np.inf if sink is None else sink, (*x.shape[:-1], 1))
+        weights = jax.nn.softmax(jnp.concatenate([jnp.where(sees, scores, 0), sinks], -1))[..., :-1]
+        return jnp.einsum("bhgst,bthe->bshge", weights * sees, v)
 
     out, pull_back = jax.vjp(attention, q, k, v)
     return [out, *pull_back(dout)]
@@ -108,7 +115,7 @@ def test_a_nan_in_a_masked_block_spreads_as_it_does_in_plain_code(small_blocks):
 
 
 @pytest.mark.parametrize("factor", range(4))
-@pytest.mark.parametrize("case", ["window", "empty rows have gradients", "only padding is empty"])
+@pytest.mark.parametrize("case", ["window", "empty rows have gradients", "only padding is empty", "a cap and sinks"])
 def test_each_factor_may_be_split_unevenly(case, factor):
     problem = problem_of(partial(fused, case), arrays(), {"x": 4})
     program = one_factor_program(problem, ["attention", "attention_backward"], factor)

@@ -11,19 +11,20 @@ torch, hf = pytest.importorskip("torch"), pytest.importorskip("transformers")
 LENGTH = 20
 
 
-@pytest.mark.parametrize("implementation", ["eager", "sdpa"])
-def test_grouped_heads_a_window_and_padding_in_bfloat16(implementation):
+def fused(kind, implementation, inputs=lambda ids: {}, **settings):
+    """Returns the two fused operations of a model with one layer, which must hold no array of all pairs."""
     import meshcut.torch
 
     def make():
-        sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1}
+        sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1, "head_dim": 8}
         heads = {"num_attention_heads": 4, "num_key_value_heads": 2, "sliding_window": 8}
-        model = hf.MistralForCausalLM(hf.MistralConfig(**sizes, **heads, attn_implementation=implementation))
+        config = hf.AutoConfig.for_model(kind, **sizes, **heads, **settings)
+        model = hf.AutoModelForCausalLM.from_config(config, attn_implementation=implementation)
         return model, torch.optim.SGD(model.parameters(), lr=0.1)
 
     def step(model, optimizer, ids):
         with torch.autocast("cpu"):
-            loss = model(ids, labels=ids, attention_mask=ids > 9).loss
+            loss = model(ids, labels=ids, use_cache=False, **inputs(ids)).loss
         loss.backward()
         optimizer.step()
         optimizer.zero_grad()
@@ -33,7 +34,24 @@ def test_grouped_heads_a_window_and_padding_in_bfloat16(implementation):
     traced = trace_job(job)["step"]
     with own_settings(traced.settings):
         graph = run_passes(traced.graph, [FuseAttention()])
-    assert not any(each.shape[-2:] == (LENGTH, LENGTH) for op in graph.walk() for each in op.results)
-    forward, backward = (op for op in graph.walk() if op.name.startswith("attention"))
+    assert not any(
+        each.shape[-2:] in [(LENGTH, LENGTH), (LENGTH, LENGTH + 1)] for op in graph.walk() for each in op.results
+    )
+    return [op for op in graph.walk() if op.name.startswith("attention")]
+
+
+@pytest.mark.parametrize("implementation", ["eager", "sdpa"])
+def test_grouped_heads_a_window_and_padding_in_bfloat16(implementation):
+    forward, backward = fused("mistral", implementation, lambda ids: {"attention_mask": ids > 9})
     assert str(forward.operands[1].type) == "bf16[6, 20, 2, 8]" and backward.params["form"].band == (-7, 0)
     assert backward.params["form"].is_coarse == (implementation == "sdpa")
+
+
+def test_packed_documents_become_ranges_and_cost_no_more_than_their_window():
+    form = fused("mistral", "sdpa", lambda ids: {"position_ids": ids % 7})[1].params["form"]
+    assert (form.ranges, form.has_mask, form.may_have_empty_rows) == (3, False, False) and form.density < 0.34
+
+
+def test_gemmas_cap_and_the_sinks_of_gpt_oss():
+    assert fused("gemma2", "eager")[1].params["form"].cap == 50
+    assert fused("gpt_oss", "eager", num_local_experts=4)[1].params["form"].has_sink

@@ -50,4 +50,4 @@ def test_the_flops_are_those_of_the_formula(name, reentrant):
     feed_forward = 3 * WIDTH * HIDDEN * CHOICES + WIDTH * EXPERTS if is_mixture else 3 * WIDTH * HIDDEN
     weights = LAYERS * (2 * WIDTH**2 * (1 + KEY_HEADS / HEADS) + feed_forward) + WIDTH * VOCAB
     assert plan.model_flops == pytest.approx(BATCH * LENGTH * (6 * weights + 12 * LAYERS * WIDTH * keys), 0.01)
-    assert any("not fused" in each for each in plan.warnings) == (name in ("cap", "sinks"))
+    assert not any("not fused" in each for each in plan.warnings)

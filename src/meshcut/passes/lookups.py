@@ -12,8 +12,8 @@ from jax import lax
 
 from meshcut.ir import Op, Region, Value
 from meshcut.passes.attention.index import Index
+from meshcut.passes.attention.integers import Digit, Integers
 from meshcut.passes.base import Pass, PassDoesNotApply
-from meshcut.passes.routing.integers import Digit, Integers
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.tracing import call
 from meshcut.rules.helpers.addressing import Addressing

@@ -26,9 +26,11 @@ def attention_warnings(plan: PlannedFunction) -> list[str]:
         refused = left_alone(graphs.get(FuseAttention(), plan.function.graph)) if plan.may_rewrite else []
     fused = (op.source for op in plan.problem.graph.walk() if op.primitive is attention_p)
     accounted_for = {*fused, *(each.source for each in refused)}
+    exponentials = {op.source for op in plan.problem.graph.walk() if op.name in ("exp", "exp2")}
     others: dict[Source, LeftAlone] = {}
     for each in model_flops(plan.function.graph).attentions:
-        if (source := each.scores.source) not in accounted_for:
+        source = each.scores.source
+        if source not in accounted_for and each.exponential.source in exponentials:
             known = others.get(source, LeftAlone(source, _reason(each, plan), each.scores.results[0].type, 0))
             others[source] = known._replace(trips=known.trips + each.trips)
     sentences = [_not_fused(each, plan) for each in (*refused, *others.values())]
@@ -70,7 +72,7 @@ def _reason(attention: PlainAttention, plan: PlannedFunction) -> str:
     if not plan.may_rewrite:
         return "--as-written forbids that"
     if op := attention.resizing:
-        return f'the "{op.name}" at {op.source} changes the number of its scores, as a sink does'
+        return f'the "{op.name}" at {op.source} changes the number of its scores'
     return "it was not recognised, or only its plain form fits the memory cap"
 
 

@@ -44,12 +44,14 @@ def _call(operands: Sequence[jax.Array], types: Sequence[Any], form: Form, backw
         backward=backward,
         scale=np.float32(form.scale),
         fill=np.float32(form.fill),
+        cap=np.float32(form.cap),
         adds_fill=form.adds_fill,
         biases_fill=form.biases_fill,
         zeroes_empty_rows=form.zeroes_empty_rows,
         rounds_weights=form.rounds_weights,
         has_bias=form.has_bias,
         has_mask=form.has_mask,
+        has_sink=form.has_sink,
         ranges=np.int64(form.ranges),
     )
     return results

@@ -1,7 +1,7 @@
 """Finds attention that is written in plain operations, and measures the share of its scores that the masks allow.
 
 Fusing must prove what some code computes. This only asks whether a matmul's result passes through a softmax
-into a second matmul, so it also finds the attention that cannot be fused, such as that with a sink.
+into a second matmul, so it also finds the attention that cannot be fused, such as that with dropout.
 """
 
 import math
@@ -10,18 +10,19 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from meshcut.ir import Op, Scan, Value
+from meshcut.ir import Op, Value
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import MatmulDims, is_move, keeps_numbers
-from meshcut.passes.attention.sampling import Indices, Sampler
+from meshcut.passes.attention.sampling import EvenSampler, Indices, apply
 from meshcut.rules.rounding import is_elementwise, is_float
 
 MOST_STEPS = 48
 """The most operations that are followed from an exponential, in each direction."""
-SAMPLES = 1 << 14
 RESIZING = ("concatenate", "pad", "slice", "split")
 _STAND_INS = (1, 0, 1 << 20)
 """The numbers that stand in for the batch. One of them hides no key, be it padding, a document or a length."""
+_ORDERINGS = ("lt", "le", "gt", "ge")
+"""Two arrays from the batch that are compared thus are taken for positions, which count up along each sequence."""
 
 
 class PlainAttention(NamedTuple):
@@ -100,21 +101,20 @@ def _is_followed(op: Op) -> bool:
 
 def visible_shares(index: Index, attentions: list[PlainAttention]) -> dict[Op, float]:
     """Returns the needed share of each of these attentions' matmuls."""
-    stacks = {row: stack for op in index.position if isinstance(op, Scan) for stack, row in op.inputs}
     shares: dict[Op, float] = {}
     for each in attentions:
-        shares |= dict.fromkeys([each.scores, *each.mixes], _visible_share(index, each, stacks))
+        shares |= dict.fromkeys([each.scores, *each.mixes], _visible_share(index, each))
     return shares
 
 
-def _visible_share(index: Index, attention: PlainAttention, stacks: dict[Value, Value]) -> float:
+def _visible_share(index: Index, attention: PlainAttention) -> float:
     """Returns the share of the scores that may have a weight above zero, whatever the batch is.
 
     It computes the exponential with scores of zero, at evenly spread places and in evenly spread trips of the scans.
     """
     weights, shares = attention.exponential.results[0], []
     for stand_in in _STAND_INS:
-        sampler = _MasksAlone(index, attention, stacks, stand_in)
+        sampler = _MasksAlone(index, attention, stand_in)
         shares.append(float(np.mean(sampler.elements(weights, sampler.places) != 0)))
         if not sampler.has_guessed or shares[-1] == 1:
             break
@@ -122,47 +122,26 @@ def _visible_share(index: Index, attention: PlainAttention, stacks: dict[Value, 
     return 1 - hidden if hidden < 1 else 1.0
 
 
-def _spread(shape: tuple[int, ...]) -> list[np.ndarray]:
-    """Returns all the places of a small array, or else those of Roberts' sequence, which has a low discrepancy."""
-    if math.prod(shape) <= SAMPLES:
-        return [each.ravel() for each in np.indices(shape)]
-    root = 2.0
-    for _ in range(64):
-        root = (1 + root) ** (1 / (len(shape) + 1))
-    steps = np.arange(SAMPLES)
-    return [((0.5 + steps / root ** (dim + 1)) % 1 * size).astype(int) for dim, size in enumerate(shape)]
-
-
-class _MasksAlone(Sampler):
+class _MasksAlone(EvenSampler):
     """The code before an exponential, in which the scores and each row's maximum are zero."""
 
-    def __init__(self, index: Index, attention: PlainAttention, stacks: dict[Value, Value], stand_in: int):
-        """`stacks` has the array from which each of the scans' rows comes."""
-        super().__init__(index)
-        self.has_guessed = False
-        self._stacks, self._stand_in = stacks, stand_in
-        self._trip, *self.places = _spread((attention.trips, *attention.exponential.results[0].shape))
+    def __init__(self, index: Index, attention: PlainAttention, stand_in: int):
+        super().__init__(index, attention.trips, attention.exponential.results[0].shape)
+        self.has_guessed, self._stand_in, self._counts_up = False, stand_in, False
 
     def given(self, value: Value, at: Indices) -> np.ndarray | None:
         op = self.index.producer(value)
+        if op and op.name in _ORDERINGS and all(each.type.size > 1 and not is_float(each) for each in op.operands):
+            was_counting, self._counts_up = self._counts_up, True
+            operands = [self.elements(each, at) for each in op.operands]
+            self._counts_up = was_counting
+            return apply(op, *operands)
         is_of_scores = op and is_float(value) and op.name in ("dot_general", "reduce_max", "reduce_sum")
         return np.zeros(()) if is_of_scores else None
 
     def other(self, value: Value, at: Indices) -> Any:
-        op = self.index.producer(value)
-        if stack := self._stacks.get(value):
-            return self.elements(stack, [self._trip % stack.shape[0], *at])
-        if op and op.name == "tanh":
-            return np.tanh(self.elements(op.operands[0], at))
-        if op and op.name == "concatenate":
-            return self._joined(op, at)
+        if self.index.stack_of_row(value):
+            return super().other(value, at)
         self.has_guessed = True
-        return np.asarray(self._stand_in).astype(np.float64 if is_float(value) else value.dtype)
-
-    def _joined(self, op: Op, at: Indices) -> np.ndarray:
-        dim, start, joined = op.params["dimension"], 0, np.zeros((), op.results[0].dtype)
-        for part in (each for each in op.operands if each.shape[dim]):
-            inside = [*at[:dim], np.clip(at[dim] - start, 0, part.shape[dim] - 1), *at[dim + 1 :]]
-            joined = np.where(at[dim] >= start, self.elements(part, inside), joined)
-            start += part.shape[dim]
-        return joined
+        place = at[int(np.argmax(value.shape[1:])) + 1] if self._counts_up and value.rank > 1 else 0
+        return np.asarray(self._stand_in + place).astype(np.float64 if is_float(value) else value.dtype)

@@ -29,6 +29,13 @@ class Test:
 
     view: View
     holds: bool
+    unless: tuple["Test", ...] = ()
+    """Tests that are the same for all keys. Where any of them holds, this one counts as holding too."""
+
+    @property
+    def opposite(self) -> "Test":
+        """The test that holds where the array has the other value."""
+        return Test(self.view, not self.holds)
 
 
 class Masking(NamedTuple):
@@ -56,12 +63,33 @@ class Product:
 
 
 @dataclass(frozen=True)
+class Squashed:
+    """The tanh of a multiple of a product, as in a soft cap."""
+
+    product: Product
+    factor: float
+
+
+@dataclass(frozen=True)
 class Exponential:
     """The exponential of the scores, which are a scaled product that is then masked and biased in this order."""
 
     product: Product
     scale: float = 1.0
     steps: tuple[Masking | Biasing, ...] = ()
+    squashed: Squashed | None = None
+    """What is scaled in the product's place, under a soft cap."""
+    second: Product | None = None
+    """One that is added to the first before all else, as for the rotated features of latent attention."""
+
+    @property
+    def slope(self) -> "Formula":
+        """The derivative of an allowed score with respect to the product."""
+        if not self.squashed:
+            return Formula.of(times=self.scale)
+        return (Formula.of() - Formula.of(self.squashed, self.squashed)) * Formula.of(
+            times=self.scale * self.squashed.factor
+        )
 
     @property
     def implied(self) -> set[Test]:
@@ -72,13 +100,29 @@ class Exponential:
 
 @dataclass(frozen=True)
 class OfRow:
-    """Something that does not vary with the key: the "sum", "log" or "exp" of a term, or an "array" as it is."""
+    """Something that does not vary with the key: the "sum", "log" or "exp" of a term, a "total", or an "array"."""
 
     kind: str
     of: Hashable
 
 
-Atom = Test | Product | Exponential | OfRow | View
+class Total(NamedTuple):
+    """The sum of the exponentials of a row's scores and of its sink. An `OfRow` makes an atom of it."""
+
+    scores: Exponential
+    sink: Biasing
+
+    @property
+    def formula(self) -> "Formula":
+        return Formula.of(OfRow("total", self))
+
+    @property
+    def of_sink(self) -> "Formula":
+        """The sink's own exponential. Written thus, it leaves the total a single term, which can be divided by."""
+        return self.formula - Formula.of(self.scores).summed_over_keys()
+
+
+Atom = Test | Product | Squashed | Exponential | OfRow | View
 """A `View` stands for an array of which nothing is known."""
 Term = frozenset[tuple[Atom, int]]
 """A product of powers of atoms."""
@@ -172,7 +216,7 @@ def _is_positive(term: Term) -> bool:
         match atom:
             case OfRow("sum", frozenset() as inner):
                 return _is_positive(inner)
-            case OfRow("exp") | Exponential():
+            case OfRow("exp" | "total") | Exponential():
                 return True
         return False
 

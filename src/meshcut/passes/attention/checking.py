@@ -34,6 +34,8 @@ class Check(NamedTuple):
     renaming: Renaming
     inputs: Collection[Hashable]
     forward: Op
+    widths: tuple[int, ...]
+    """As in `Match`."""
 
     def on_random_inputs(self, keys: Hashable) -> bool:
         return self._agrees(_Miniature(self, SIZES, {keys: OFFSETS}))
@@ -62,12 +64,16 @@ class _Miniature(Sampler):
         super().__init__(check.graph)
         self.sizes, self._offsets, self._inputs = sizes, offsets, check.inputs
         self._queries, self._band = check.forward.operands[0].shape[-4], check.forward.params["form"].band or (0, 0)
+        self._widths = check.widths
         self._seeds: dict[Hashable, int] = {}
 
     def new_axes(self, sizes: Sequence[int], at: Indices) -> list[np.ndarray]:
         return super().new_axes(sizes, [*at, self.sizes])
 
     def positions(self, size: int) -> np.ndarray:
+        if size == sum(self._widths) > self._widths[0]:
+            first, second = map(self.positions, self._widths)
+            return np.concatenate([first, self._widths[0] + second])
         if size > self._queries and size % self._queries == 0:  # It may hold the queries of several heads.
             heads, queries = self.positions(size // self._queries), self.positions(self._queries)
             return np.ravel(heads[:, None] * self._queries + queries)
@@ -98,17 +104,19 @@ class _Miniature(Sampler):
             return np.asarray((uniform - 0.5) * math.sqrt(12) * self.sizes + self._offsets.get(identity, 0))
         return np.digitize(uniform, [0.15, 0.8]).astype(value.dtype)
 
-    def _scores(self, op: Op, at: Indices) -> tuple[np.ndarray, np.ndarray]:
-        """Returns the scores at indices [*B, H, G, S, T], and whether each passes a gradient."""
+    def _scores(self, op: Op, at: Indices) -> tuple[np.ndarray, np.ndarray, Any]:
+        """Returns the scores at indices [*B, H, G, S, T], whether each passes a gradient, and the factor for that."""
         form: Form = op.params["form"]
-        *batch, head, member, query, key = at
+        (q, k, *_), (*batch, head, member, query, key) = op.operands, at
         extras = form.extras(op.operands[3 if op.primitive is attention_p else 7 :])
-        product = self._product(op.operands[0], op.operands[1], [*batch, query, head, member], [*batch, key, head])
+        scaled = form.scale * self._product(q, k, [*batch, query, head, member], [*batch, key, head])
+        slope = form.scale * (1 - np.tanh(scaled / form.cap) ** 2 if form.cap else 1)
+        scaled = form.cap * np.tanh(scaled / form.cap) if form.cap else scaled
         added = 0.0 if extras.bias is None else self.elements(extras.bias, at).astype(np.float64)
         before, after = (0.0, added) if form.biases_fill else (added, 0.0)
-        scores, allowed = self._rounded(form.scale * product + before, np.float32), self._allowed(extras, at)
+        scores, allowed = self._rounded(scaled + before, np.float32), self._allowed(extras, at)
         masked = self._rounded((scores if form.adds_fill else 0.0) + form.fill, np.float32)
-        return self._rounded(np.where(allowed, scores, masked) + after, np.float32), allowed | form.adds_fill
+        return self._rounded(np.where(allowed, scores, masked) + after, np.float32), allowed | form.adds_fill, slope
 
     def _allowed(self, extras: Extras[Value], at: Indices) -> np.ndarray:
         allowed = np.asarray(True) if extras.mask is None else self.elements(extras.mask, at)
@@ -128,10 +136,12 @@ class _Miniature(Sampler):
     def _forward(self, op: Op, result: int, at: Indices) -> np.ndarray:
         row = list(at) if result else [*at[:-4], at[-3], at[-2], at[-4]]
         keys = self.new_axes(op.operands[1].shape[-3:-2], at)
-        scores, _ = self._scores(op, [*row, *keys])
-        is_empty = (top := reduced(scores, keys, np.max)) == -np.inf
-        shift = np.where(is_empty, 0, top)
-        total = reduced(np.exp(scores - shift), keys) + (is_empty & op.params["form"].zeroes_empty_rows)
+        scores, *_ = self._scores(op, [*row, *keys])
+        form: Form = op.params["form"]
+        sink = self.elements(op.operands[-1], [*row, row[-1]]).astype(np.float64) if form.has_sink else -np.inf
+        top = np.maximum(reduced(scores, keys, np.max), sink)
+        shift, is_zeroed = np.where(top == -np.inf, 0, top), (top == -np.inf) & form.zeroes_empty_rows
+        total = reduced(np.exp(scores - shift), keys) + np.exp(sink - shift) + is_zeroed
         if result:
             return np.asarray((shift, total)[result - 1])
         v = self.elements(op.operands[2], [*at[:-4], *keys, at[-3], at[-1]]).astype(np.float64)
@@ -146,11 +156,11 @@ class _Miniature(Sampler):
             *batch, query, head, member, feature = at
             summed = (key,) = self.new_axes([k.shape[-3]], at)
         row, by_query, by_key = [*batch, head, member, query], [*batch, query, head, member], [*batch, key, head]
-        scores, passes = self._scores(op, [*row, key])
+        scores, passes, slope = self._scores(op, [*row, key])
         factor = np.exp(scores - self.elements(shift, row)) / self.elements(total, row)
         if result < 2:
             centred = self._product(dout, v, by_query, by_key) - self._product(dout, out, by_query, by_query)
-            factor = np.where(passes, factor * centred * op.params["form"].scale, 0)
+            factor = np.where(passes, factor * centred * slope, 0)
         other, place = [(k, by_key), (q, by_query), (dout, by_query)][result]
         return reduced(factor * self.elements(other, [*place, feature]).astype(np.float64), summed)
 

@@ -23,7 +23,7 @@ MOST_STEPS = 24
 """The most operations between a matmul and the exponential of its softmax."""
 MOST_VALUES = 160
 """The most arrays that are followed from one matmul. No softmax has as many, and the limit keeps the pass linear."""
-_REDUCTIONS = ("reduce_max", "reduce_or", "reduce_sum")
+_REDUCTIONS = ("argmax", "reduce_max", "reduce_or", "reduce_sum")
 
 
 @dataclass
@@ -40,6 +40,9 @@ class Extent:
     """For a matmul whose result is divided by the total only afterwards, the operations up to that division."""
     escapes: list[Op | None] = field(default_factory=list)
     """Their other users. None stands for a result of the function, or a stack that is used as a whole."""
+    sums_of_rows: list[Op] = field(default_factory=list)
+    """The sums in the backward pass over an array with one element for each row, as a sink's gradient is."""
+    rows: int = 0
     reduces_queries: bool | None = None
     """Whether the first reduction is over what the layouts take for the queries."""
     has_softmax: bool = False
@@ -48,15 +51,25 @@ class Extent:
 
 def find_seeds(index: Index) -> list[Op]:
     """Returns the matmuls from which elementwise operations lead to an exponential, in program order."""
-    seeds = set()
-    for exponential in (op for op in index.position if op.name == "exp" and op.results[0].rank > 1):
-        size, front = exponential.results[0].type.size, {exponential}
-        for _ in range(MOST_STEPS if size else 0):
-            arrays = (each for op in front for each in op.operands if each.type.size == size and is_float(each))
-            earlier = set(filter(None, map(index.producer, arrays)))
-            seeds |= {op for op in earlier if op.name == "dot_general" and op.phase is exponential.phase}
-            front = {op for op in earlier if _acts_in_place(op) or is_move(op)}
+    exponentials = (op for op in index.position if op.name == "exp" and op.results[0].rank > 1)
+    seeds = {
+        seed
+        for op in exponentials
+        for seed in seeds_behind(index, op, op.results[0].type.size)
+        if seed.phase is op.phase
+    }
     return sorted(seeds, key=index.position.__getitem__)
+
+
+def seeds_behind(index: Index, last: Op, size: int) -> set[Op]:
+    """Returns the matmuls from which elementwise operations on arrays of this size lead to an operation."""
+    seeds, front = set(), {last}
+    for _ in range(MOST_STEPS if size else 0):
+        arrays = (each for op in front for each in op.operands if each.type.size == size and is_float(each))
+        earlier = set(filter(None, map(index.producer, arrays)))
+        seeds |= {op for op in earlier if op.name == "dot_general"}
+        front = {op for op in earlier if acts_in_place(op) or is_move(op)}
+    return seeds
 
 
 def extent_of(index: Index, seed: Op) -> Extent:
@@ -84,6 +97,12 @@ def _followed(index: Index, seed: Op, sides: tuple[str, str]) -> Extent:
         for op in index.users(value := waiting.popleft()):
             if not op or len(extent.values) >= MOST_VALUES or not (op.name == "dot_general" or _is_followed(op)):
                 extent.escapes.append(op)
+            elif (
+                op.name == "reduce_sum"
+                and op.source.is_backward
+                and op.results[0].type.size < value.type.size == extent.rows
+            ):
+                extent.sums_of_rows.append(op)
             elif chain := _normalization(index, op, extent):
                 extent.normalizations[chain[0]] = chain[1:]
                 reach(chain[0].results[0])
@@ -125,21 +144,34 @@ def _made_by(index: Index, value: Value) -> list[Op]:
     return [*_made_by(index, op.operands[0]), op] if is_move(op) or keeps_numbers(op) else [op]
 
 
+def layout_of_rows(index: Index, extent: Extent, value: Value) -> Layout | None:
+    """Returns the layout of an array of the extent that has one element for each row."""
+    op = index.producer(value)
+    for operand in (each for each in map(index.origin, op.operands) if each in extent.values) if op else ():
+        if op and op.name in _REDUCTIONS and operand in extent.layouts:
+            return tuple(each for dim, each in enumerate(extent.layouts[operand]) if dim not in op.params["axes"])
+        if op and operand.type.size == extent.rows and (layout := layout_of_rows(index, extent, operand)) is not None:
+            return layout if acts_in_place(op) else after_move(op, layout)
+    return None
+
+
 def _layout_after(index: Index, op: Op, operand: Value, extent: Extent) -> Layout | None:
     if (layout := extent.layouts.get(operand)) is None:
         return None
-    if op.name in _REDUCTIONS and extent.reduces_queries is None:
+    if op.name in _REDUCTIONS and not is_move(op) and extent.reduces_queries is None:
         extent.reduces_queries = has_axis((layout[dim] for dim in op.params["axes"]), QUERY)
+        extent.rows = op.results[0].type.size
     if op.name == "reduce_max" or (op.name == "reduce_sum" and _made_by(index, operand)[0].name == "exp"):
         extent.has_softmax = True
-    if _acts_in_place(op):
+    if acts_in_place(op):
         return layout if op.results[0].shape == operand.shape and is_float(op.results[0]) else None
     return after_move(op, layout)
 
 
-def _acts_in_place(op: Op) -> bool:
+def acts_in_place(op: Op) -> bool:
+    """Returns whether each element of an operation's one result comes from the same place in its operands."""
     return isinstance(op, Constrain) or (is_elementwise(op) and len(op.results) == 1)
 
 
 def _is_followed(op: Op) -> bool:
-    return _acts_in_place(op) or is_move(op) or op.name in _REDUCTIONS
+    return acts_in_place(op) or is_move(op) or op.name in _REDUCTIONS

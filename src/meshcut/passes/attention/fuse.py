@@ -15,6 +15,7 @@ from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import KEY, QUERY, MatmulDims, NotAttention, has_axis
 from meshcut.passes.attention.masks import MaskReader, Masks
 from meshcut.passes.attention.matching import Result, match, readers_of
+from meshcut.passes.attention.spellings import respell, sink_columns
 from meshcut.passes.attention.writing import write
 from meshcut.passes.base import Pass, PassDoesNotApply, sharing_work
 from meshcut.passes.dead_code import remove_dead_code
@@ -73,7 +74,8 @@ def count_plain_attentions(graph: Region) -> int:
     """Returns quickly how often the forward pass runs something that looks like attention."""
     index = Index(graph)
     seeds = (seed for seed in find_seeds(index) if not seed.source.is_backward)
-    return sum(index.trips(seed) for seed in seeds if _looks_like_attention(index, extent_of(index, seed)))
+    found = [seed for seed in seeds if _looks_like_attention(index, extent_of(index, seed))]
+    return sum(index.trips(op) for op in (*found, *sink_columns(index)) if not op.source.is_backward)
 
 
 def _looks_like_attention(index: Index, extent: Extent) -> bool:
@@ -95,19 +97,23 @@ class _Fusion:
 
     def __init__(self, graph: Region, is_for_report: bool = False):
         """For a report, one fused attention stands for all the others that the same calls have made."""
+        respell(graph)
         self.index = Index(graph)
         extents = (extent_of(self.index, seed) for seed in find_seeds(self.index))
         self.extents = {extent.seed: extent for extent in extents if extent.has_softmax}
         self.fused: dict[Op, Renaming] = {}
         self.reasons: dict[Op, str] = {}
         self._mask_reader = cache(partial(MaskReader, self.index))
-        copies, calls = defaultdict(list), set()
+        copies, calls, replaced = defaultdict(list), set(), set[Op]()
         for seed in self.extents:
             copies[self.index.identity(seed.results[0])].append(seed)
         with sharing_work():
             for seeds in (each for each in copies.values() if each[0].source.stack not in calls):
+                if not replaced.isdisjoint(self.extents[seeds[0]].ends):
+                    continue  # It is the second product of scores that are fused.
                 try:
                     self.fused |= self._fuse_all([self.extents[seed] for seed in seeds])
+                    replaced |= {op for seed in seeds for op in self.extents[seed].ends}
                     calls |= {seeds[0].source.stack} if is_for_report and seeds[0].source.stack else set()
                 except NotAttention as refusal:
                     self.reasons |= dict.fromkeys(seeds, str(refusal))
@@ -143,7 +149,7 @@ class _Fusion:
 
         for zeroes in (found.zeroes_empty_rows, not found.zeroes_empty_rows):
             forward, renaming = write(self.index, found._replace(zeroes_empty_rows=zeroes), masks_of)
-            check = Check(self.index, renaming, {view.identity for view in inputs}, forward)
+            check = Check(self.index, renaming, {view.identity for view in inputs}, forward, found.widths)
             if not check.on_random_inputs(found.inputs["k"].identity):
                 raise NotAttention("the fused operation gave other results on random inputs")
             if check.on_hidden_rows(Trials(self.index, found, masks_of(found.results[0])), extent):

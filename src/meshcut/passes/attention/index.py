@@ -51,6 +51,11 @@ class Index:
         """Returns what a value has in common with those that are equal to it, recomputed ones included."""
         return self._numbers.get(self.origin(value), self.origin(value))
 
+    def stack_of_row(self, value: Value) -> Value | None:
+        """Returns the array of which a value is the row in each trip of its scan."""
+        scan, _ = self._around.get(self.home.get(value, self.graph), (None, None))
+        return next((stack for stack, row in scan.inputs if row is value), None) if scan else None
+
     def trips(self, op: Op) -> int:
         """Returns how often the scans around an operation run it."""
         scan, _ = self._around.get(self.home[op.results[0]], (None, None))

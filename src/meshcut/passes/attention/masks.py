@@ -9,6 +9,7 @@ arrays that the code adds, in the same order. Steps are split, joined or moved o
 
 import itertools
 import math
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -35,10 +36,19 @@ class Choice(NamedTuple):
     outside: np.ndarray
 
     def spellings(self) -> list["Choice"]:
-        """Returns this and, if it has just one test, the same array in terms of the opposite test."""
-        if len(self.tests) != 1:
+        """Returns this and, if there is one, the same array with the two values exchanged.
+
+        There is if at most one test varies with the key: the opposite of `a and b` is `not a, unless not b`.
+        """
+        if not self.tests:
             return [self]
-        return [self, Choice((Test(self.tests[0].view, not self.tests[0].holds),), self.outside, self.inside)]
+        last, *others = sorted(self.tests, key=lambda test: not has_axis(test.view.layout, KEY))
+        if (others and any(x.unless for x in self.tests)) or any(has_axis(x.view.layout, KEY) for x in others):
+            return [self]
+        if last.unless:
+            return [self, Choice(tuple(each.opposite for each in (last, *last.unless)), self.outside, self.inside)]
+        opposite = Test(last.view, not last.holds, tuple(each.opposite for each in others))
+        return [self, Choice((opposite,), self.outside, self.inside)]
 
 
 class Hider(NamedTuple):
@@ -88,6 +98,8 @@ class MaskReader:
         biases = [step for step in steps if isinstance(step, Biasing)]
         masks = [self._replacing(step) for step in steps if isinstance(step, Masking)]
         form = Form(scores.scale, adds_fill=not masks)
+        if scores.squashed:
+            form = form._replace(scale=scores.scale * scores.squashed.factor, cap=scores.scale)
         if not masks:
             masks, biases = self._added(biases)
             is_finite = any(math.isfinite(mask.fill) for mask in masks)
@@ -123,7 +135,10 @@ class MaskReader:
             fill=fill,
             adds_fill=form.adds_fill and bool(masks),
             band=band,
-            density=max(float(self._keys_seen(band).mean()), 1) / self._axes.keys.size,
+            density=max(
+                float(self._keys_seen(_intersection(list(map(self._ranges.as_if_counting, conditions)))).mean()), 1
+            )
+            / self._axes.keys.size,
             may_have_empty_rows=may_have_empty_rows,
         )
         bias = biases[0]._replace(coarseness=coarseness) if biases else None
@@ -244,7 +259,7 @@ class MaskReader:
             if op and op.name in ELEMENTWISE and depth:
                 operands = (self._choice(each, depth - 1) for each in self._operands(op, view))
                 known = [each for each in itertools.takewhile(bool, operands) if each]
-                found = _combined(op, known) if len(known) == len(op.operands) else None
+                found = _combined(op, known) or _selected(op, known) if len(known) == len(op.operands) else None
             if not found and (view.value.dtype != np.bool_ or view.value.type.size == 1):
                 found = self._known_choice(view)
             if not found and view.value.dtype == np.bool_:
@@ -282,6 +297,24 @@ def _combined(op: Op, operands: list[Choice]) -> Choice | None:
             return Choice((), inside, inside)
         if all(other == others[0] for other in others):
             return Choice(tuple(dict.fromkeys(test for each in spelling for test in each.tests)), inside, others[0])
+    return None
+
+
+def _selected(op: Op, operands: list[Choice]) -> Choice | None:
+    """Reads a choice between two masks by a test that is the same for all keys, such as the kind of the layer."""
+    if op.name != "select_n" or len(operands) != 3 or len(operands[0].tests) != 1:
+        return None
+    ((test,), inside, _), *cases = operands
+    if test.unless or has_axis(test.view.layout, KEY):
+        return None
+    chosen, other = cases[::-1] if inside else cases
+    for first, second in itertools.product(chosen.spellings(), other.spellings()):
+        if first.inside == second.inside and (first.outside == second.outside or not (first.tests and second.tests)):
+            pairs = (first, second, test.opposite), (second, first, test)
+            tests = (
+                x if x in b.tests else replace(x, unless=(*x.unless, unless)) for a, b, unless in pairs for x in a.tests
+            )
+            return Choice(tuple(dict.fromkeys(tests)), first.inside, (first if first.tests else second).outside)
     return None
 
 

@@ -5,6 +5,7 @@ With P the softmax of the scores, M the masks that replace scores, and G = dout 
     out = sum over keys of P v             dq = scale * sum over keys of dS k        where dS = M P (G - sum(P G))
     dv = sum over queries of P dout        dk = scale * sum over queries of dS q
 
+A sink has no value, but adds to the softmax's total. Its gradient in each row is minus its weight times sum(P G).
 Any of them may be missing, as after a `stop_gradient` on an operand, but no matmul may be left over.
 """
 
@@ -16,8 +17,8 @@ from typing import NamedTuple
 import numpy as np
 
 from meshcut.ir import Op, Value
-from meshcut.passes.attention.algebra import Exponential, Formula, Masking, Product
-from meshcut.passes.attention.extent import Extent
+from meshcut.passes.attention.algebra import Biasing, Exponential, Formula, Masking, OfRow, Product, Total
+from meshcut.passes.attention.extent import Extent, layout_of_rows
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import (
     BATCH,
@@ -49,16 +50,23 @@ class Result:
     """An array of the graph that is `factor` times one of the results of attention."""
 
     name: str
-    """One of "out", "dq", "dk" and "dv"."""
+    """One of "out", "dq", "dk", "dv" and "dsink"."""
     matmul: Op
+    """The operation that makes it or, for "dsink", that sums it over the rows."""
     value: Value
     layout: Layout
     factor: float
     scores: Exponential
     inputs: dict[str, View]
-    """Those of "q", "k", "v" and "dout" that it reads besides the scores."""
+    """Those of "q", "k", "v" and "dout" that it reads besides the scores, or "q2" or "k2" of a second product."""
     dtype: np.dtype
     """The narrowest type that it has had."""
+    sink: Biasing | None
+
+    @property
+    def is_of_second(self) -> bool:
+        """Whether it is a gradient of the second product's queries or keys."""
+        return not self.inputs.keys().isdisjoint(("q2", "k2"))
 
     @property
     def is_scaled(self) -> bool:
@@ -97,6 +105,19 @@ class Match(NamedTuple):
     """Whether its softmax subtracts the logarithm of the total."""
     arrays: list[tuple[Value, Layout]]
     """The arrays from which the results follow."""
+    of_sink: list[Result]
+    """The terms of the sink's gradient."""
+
+    @property
+    def widths(self) -> tuple[int, ...]:
+        """The features that the scores' one or two products sum over."""
+        seed = self.extent.seed
+        first = math.prod(seed.operands[0].shape[dim] for dim in MatmulDims.of(seed, 0).summed)
+        return (
+            (first, max(width_of(self.inputs[name].layout) for name in ("q2", "k2")))
+            if "q2" in self.inputs
+            else (first,)
+        )
 
 
 def match(index: Index, extent: Extent) -> Match:
@@ -111,25 +132,30 @@ def match(index: Index, extent: Extent) -> Match:
         raise NotAttention("its softmax is not over the keys")
     scores = results[0].scores
     inputs = {"q": scores.product.by_query, "k": scores.product.by_key}
+    inputs |= {"q2": scores.second.by_query, "k2": scores.second.by_key} if scores.second else {}
     for each in results:
-        if each.scores != scores or any(inputs.setdefault(name, view) != view for name, view in each.inputs.items()):
+        if (each.scores, each.sink) != (scores, results[0].sink) or any(
+            inputs.setdefault(name, view) != view for name, view in each.inputs.items()
+        ):
             raise NotAttention(f"the matmul at {each.matmul.source} applies its weights to further arrays")
+    of_sink = [_of_sink(index, reader, extent, op, results[0], inputs) for op in extent.sums_of_rows]
     if any(view.value in extent.values for view in inputs.values()):
         raise NotAttention("its values depend on its own scores")
-    if len({_width(each.layout) for each in results if each.name in ("out", "dv")}) > 1:
+    if len({width_of(each.layout) for each in results if each.name in ("out", "dv")}) > 1:
         raise NotAttention("its weights mix arrays of different widths, as they do for a batch of gradients")
 
     # The gradient of repeated keys is summed over the repeats, which the fused operation does by itself.
-    shared = [inputs[name] for name in ("k", "v") if name in inputs]
+    shared = [inputs[name] for name in ("k", "k2", "v") if name in inputs]
     for follows_sums in (True, False):
         ends = [_followed(index, each, shared if follows_sums else None) for each in results]
         if axes := _axes(extent, ends, inputs["q"], shared):
             zeroes, arrays = _zeroes_empty_rows(index, extent, results), [*extent.layouts.items(), *reader.arrays]
-            return Match(extent, ends, inputs, axes, zeroes, reader.takes_logarithm, arrays)
+            return Match(extent, ends, inputs, axes, zeroes, reader.takes_logarithm, arrays, of_sink)
     raise NotAttention("its keys and its values are not shared by the same queries")
 
 
-def _width(layout: Layout) -> int:
+def width_of(layout: Layout) -> int:
+    """Returns the number of features in an array."""
     return math.prod(digit.size for digit in digits_of(layout) if digit.axis == FEATURE)
 
 
@@ -165,26 +191,42 @@ def _result(index: Index, reader: Reader, extent: Extent, matmul: Op, side: int)
             made = moved
         value = op.results[0]
         reader.mixtures[view_of(index, value, made)] = formula, others[0]
-    scores, gradient, factor = _recognised(formula, matmul)
+    scores, sink, gradient, factor = _recognised(formula, matmul)
     name, operand = [[("dv", "dout"), ("out", "v")], [("dk", "q"), ("dq", "k")]][gradient is not None][sums_keys]
+    if gradient and scores.second and others[0] == (scores.second.by_key if sums_keys else scores.second.by_query):
+        operand += "2"
     inputs = {operand: others[0]} | ({"dout": gradient.by_query, "v": gradient.by_key} if gradient else {})
-    return Result(name, matmul, value, made, factor, scores, inputs, value.dtype)
+    return Result(name, matmul, value, made, factor, scores, inputs, value.dtype, sink)
 
 
-def _recognised(formula: Formula, matmul: Op) -> tuple[Exponential, Product | None, float]:
+def _of_sink(index: Index, reader: Reader, extent: Extent, op: Op, first: Result, inputs: dict[str, View]) -> Result:
+    """Proves that what a sum over the rows adds up is a multiple of the sink's gradient, which may be zero."""
+    value = index.origin(op.operands[0])
+    if first.sink and {"dout", "v"} <= inputs.keys() and (layout := layout_of_rows(index, extent, value)) is not None:
+        total, formula = Total(first.scores, first.sink), reader.read(value, layout)
+        mean = Formula.of(first.scores, Product(inputs["dout"], inputs["v"])).summed_over_keys()
+        factor = formula.ratio_to(Formula() - total.of_sink * mean * total.formula.power(-2)) if formula.terms else 0.0
+        if factor is not None:
+            return replace(first, name="dsink", matmul=op, value=value, layout=layout, factor=factor)
+    raise NotAttention(f'its scores or weights are also read by the "{op.name}" at {op.source}')
+
+
+def _recognised(formula: Formula, matmul: Op) -> tuple[Exponential, Biasing | None, Product | None, float]:
     """Reads a formula as a multiple of the weights, or of the scores' gradient. Only the latter has a product, G."""
     exponentials = [atom for atom in formula.atoms if isinstance(atom, Exponential)]
     products = [atom for atom in formula.atoms if isinstance(atom, Product)]
     if len(exponentials) == 1:
         (scores,) = exponentials
-        weights = Formula.of(scores) * Formula.of(scores).summed_over_keys().power(-1)
+        sink = next((x.of.sink for x in formula.atoms if isinstance(x, OfRow) and isinstance(x.of, Total)), None)
+        total = Total(scores, sink).formula if sink else Formula.of(scores).summed_over_keys()
+        weights = Formula.of(scores) * total.power(-1)
         masks = [step.test for step in scores.steps if isinstance(step, Masking)]
         if factor := formula.ratio_to(weights):
-            return scores, None, factor
+            return scores, sink, None, factor
         if len(products) == 1:
             centred = Formula.of(*products) - (weights * Formula.of(*products)).summed_over_keys()
-            if factor := formula.ratio_to(Formula.of(*masks, times=scores.scale) * weights * centred):
-                return scores, products[0], factor
+            if factor := formula.ratio_to(Formula.of(*masks) * scores.slope * weights * centred):
+                return scores, sink, products[0], factor
         further = formula.atoms - weights.atoms
         if not products and further and weights.atoms < formula.atoms:
             raise NotAttention("it drops or scales its weights after the softmax, as dropout does")
@@ -225,7 +267,8 @@ def _axes(extent: Extent, results: list[Result], q: View, shared: list[View]) ->
     keys = Digit(KEY, 1, math.prod(each.size for each in scores if each.axis == KEY))
 
     own = [digit for digit in digits if not any(view.has(digit) for view in shared)]
-    sums = {tuple(x for x in digits if not overlaps(each.layout, x)) for each in results if each.name in ("dk", "dv")}
+    summable = own if results[0].scores.second else digits  # All heads may share the keys of just one product.
+    sums = {tuple(x for x in summable if not overlaps(each.layout, x)) for each in results if each.name in ("dk", "dv")}
     if len(sums) > 1 or not all(set(each) <= set(own) for each in sums):
         return None
     own = list(sums.pop()) if sums else own
@@ -262,11 +305,14 @@ class _EmptyRow(Sampler):
 def _zeroes_empty_rows(index: Index, extent: Extent, results: list[Result]) -> bool:
     """Guesses whether such a row gets weights of zero and not NaN. The check tries the other ways to be empty."""
     result = min(results, key=lambda each: each.name not in ("out", "dv"))
+    if result.sink:
+        return False
     fixed = {view.identity: np.zeros(()) for each in results for view in each.inputs.values()}
     for step in result.scores.steps:
         if isinstance(step, Masking):
             fixed[step.test.view.identity] = np.asarray(step.test.holds == math.isfinite(step.fill))
         else:
             fixed[step.view.identity] = np.zeros(())
-    fixed[index.identity(extent.seed.results[0])] = np.asarray(-np.inf * result.scores.scale)
+    capping = (op for op in map(index.producer, extent.layouts) if op and op.name == "tanh")
+    fixed[index.identity(next(capping, extent.seed).results[0])] = np.asarray(-np.inf * result.scores.scale)
     return bool(_EmptyRow(index, fixed).elements(result.value, [np.zeros((), int)] * result.value.rank) == 0)

@@ -6,6 +6,7 @@ The test is taken apart into terms that vary with the query or with the key, but
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from meshcut.ir import Op, Value
 from meshcut.ir.build import constant
 from meshcut.passes.attention.algebra import Test
 from meshcut.passes.attention.index import Index
+from meshcut.passes.attention.integers import Integers, is_integer
 from meshcut.passes.attention.layouts import Digit, View, digits_of, of_operand, view_of
 from meshcut.passes.attention.matching import Axes
 from meshcut.passes.attention.sampling import static_array
@@ -35,6 +37,8 @@ class Between(NamedTuple):
     base: Terms
     lowest: float
     highest: float
+    unless: tuple[Test, ...] = ()
+    """As in `Test`."""
 
 
 class RangeReader:
@@ -42,15 +46,26 @@ class RangeReader:
 
     def __init__(self, index: Index, axes: Axes):
         self._index, self._queries, self._keys = index, axes.queries, axes.keys
+        self._integers = Integers(index, ())
 
     def read(self, test: Test) -> Band | Between | Test:
         """Returns the simplest description of a test, which may be the test itself."""
+        if test.unless:
+            found = self.read(replace(test, unless=()))
+            found = self._as_between(found) if isinstance(found, Band) else found
+            return test if isinstance(found, Test) else found._replace(unless=test.unless)
         view, wanted = self._unbroadcast(test.view), int(test.holds)
         if not view.has(self._queries):
             return Between(view, (), wanted, wanted)
         if not view.has(self._keys):
             return Between(None, [(1, view)], -wanted, -wanted)
         return self._comparison(test) or self._known_band(test) or test
+
+    def _as_between(self, band: Band) -> Between:
+        def counting(digit: Digit) -> View:
+            return View(("iota", np.dtype(np.int32)), ((digit,),), constant(np.arange(digit.size, dtype=np.int32)))
+
+        return Between(counting(self._keys), [(1, counting(self._queries))], *band)
 
     def allows_diagonal(self, found: Band | Between | Test) -> bool:
         """Returns whether it is certain that each query may see the key at its own position."""
@@ -62,6 +77,13 @@ class RangeReader:
             return False
         dims = (tuple(self._queries if each == self._keys else each for each in dim) for dim in found.position.layout)
         return list(found.base) == [(1, View(found.position.identity, tuple(dims), found.position.value))]
+
+    def as_if_counting(self, found: Band | Between | Test) -> Band | Between | Test:
+        """Returns the band that an ordering of positions from the batch would be if they counted up, for its price."""
+        if not (isinstance(found, Between) and found.lowest < found.highest and self.allows_diagonal(found)):
+            return found
+        is_known = found.unless or not found.position or static_array(self._index, found.position.value) is not None
+        return found if is_known else self._band(found.lowest, found.highest)
 
     def _operands(self, op: Op, view: View) -> list[View]:
         return [view_of(self._index, operand, of_operand(operand, view.layout)) for operand in op.operands]
@@ -107,31 +129,38 @@ class RangeReader:
         if keys and queries and keys[0] * queries[0] == -1:
             limits = sorted(keys[0] * (limit - offset - keys[1] - queries[1]) for limit in (lowest, highest))
             return self._band(*limits) if lowest <= highest else None
-        if (
-            len(by_key) == 1
-            and lowest <= highest
-            and all(np.can_cast(x.value.dtype, np.int32) for _, x in by_key + by_query)
-        ):
+        if len(by_key) == 1 and lowest <= highest and all(self._is_below(2**31, x.value) for _, x in by_key + by_query):
             ((sign, position),) = by_key
-            limits = sorted(sign * (limit - offset) for limit in (lowest, highest))
-            return Between(position, [(-sign * each, view) for each, view in by_query], *limits)
+            lowest, highest = sorted(sign * (limit - offset) for limit in (lowest, highest))
+            return Between(position, [(-sign * each, view) for each, view in by_query], lowest, highest)
         return None
 
     def _terms(self, sign: int, view: View) -> Terms:
-        """Takes apart a sum that varies with both the query and the key, if it is certain not to wrap."""
+        """Takes apart a sum that varies with the query and the key, or a shift in 64 bits, if it cannot wrap."""
         op, dtype = self._index.producer(view.value), view.value.dtype
-        if op and view.has(self._queries) and view.has(self._keys) and dtype.kind in "if" and dtype.itemsize >= 4:
-            is_exact_cast = op.name == "convert_element_type" and np.can_cast(op.operands[0].dtype, dtype)
-            if signs := (1,) if is_exact_cast else {"add": (1, 1), "sub": (1, -1), "neg": (-1,)}.get(op.name):
-                parts = zip(signs, self._operands(op, view), strict=True)
-                terms = [term for each, operand in parts for term in self._terms(sign * each, operand)]
-                if all(self._is_small(term.value) for _, term in terms):
-                    return terms
-        return [(sign, view)]
+        if not op or dtype.kind not in "if" or dtype.itemsize < 4:
+            return [(sign, view)]
+        is_exact_cast = op.name == "convert_element_type" and np.can_cast(op.operands[0].dtype, dtype)
+        signs = (1,) if is_exact_cast else {"add": (1, 1), "sub": (1, -1), "neg": (-1,)}.get(op.name)
+        is_shift = dtype == np.int64 and any(each.type.size == 1 for each in op.operands)
+        if not signs or not (is_shift or (view.has(self._queries) and view.has(self._keys))):
+            return [(sign, view)]
+        parts = zip(signs, self._operands(op, view), strict=True)
+        terms = [term for each, operand in parts for term in self._terms(sign * each, operand)]
+        fits = partial(self._is_below, 2**31) if dtype == np.int64 else self._is_small
+        return terms if all(fits(term.value) for _, term in terms) else [(sign, view)]
+
+    def _is_below(self, size: int, value: Value) -> bool:
+        """Returns whether an array is certain to hold whole numbers from `-size` to `size - 1`."""
+        if not is_integer(value):
+            return False
+        known = self._integers.of(value)
+        return (-size <= known.low and known.high < size) or (value.dtype.itemsize > 4 and self._is_known_small(value))
 
     def _is_small(self, value: Value) -> bool:
-        if np.can_cast(value.dtype, np.int16):
-            return True
+        return self._is_below(_EXACT_IN_FLOAT32, value) or self._is_known_small(value)
+
+    def _is_known_small(self, value: Value) -> bool:
         array = static_array(self._index, value)
         return array is not None and bool((abs(array.astype(np.float64)) < _EXACT_IN_FLOAT32).all())
 

@@ -12,7 +12,18 @@ import numpy as np
 from jax.typing import DTypeLike
 
 from meshcut.ir import Op, Value
-from meshcut.passes.attention.algebra import Biasing, Exponential, Formula, Masking, OfRow, Product, Test
+from meshcut.ir.build import constant
+from meshcut.passes.attention.algebra import (
+    Biasing,
+    Exponential,
+    Formula,
+    Masking,
+    OfRow,
+    Product,
+    Squashed,
+    Test,
+    Total,
+)
 from meshcut.passes.attention.extent import Extent
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import (
@@ -151,6 +162,14 @@ class Reader:
                 if not shift.terms:
                     raise NotAttention("its softmax does not subtract the largest score, and so may overflow")
                 return Formula.of(exponential) * shift.exponential()
+            case "exp" if operand(0).is_of_row:
+                return self._of_sink(operand(0))
+            case "tanh" if self._is_scores(op.results[0]) and (
+                squashed := self._scores(op.results[0], layout)[0].squashed
+            ):
+                return Formula.of(squashed)
+            case "select_n" if not (operand(1).terms or operand(-1).terms) and len(op.operands) == 3:
+                return Formula()  # The gradient of a maximum goes to the first of its ties.
             case "select_n" if op.operands[0].dtype == np.bool_ and not self._depends_on_scores(op.operands[0]):
                 view = view_of(self._index, op.operands[0], of_operand(op.operands[0], layout))
                 return Formula.of(Test(view, False)) * operand(1) + Formula.of(Test(view, True)) * operand(-1)
@@ -161,6 +180,26 @@ class Reader:
             case "dot_general":
                 return self._product(op, layout)
         return None
+
+    def _of_sink(self, exponent: Formula) -> Formula | None:
+        """Reads `exp(sink - shift)`, where the shift follows from the scores and the sink is a number or an array."""
+        shift, sinks = Formula(), []
+        for term, times in exponent.terms:
+            match list(term):
+                case []:
+                    number = constant(np.float32(times))
+                    sinks.append(Biasing(View(float(times), (), number), 1.0))
+                case [(OfRow("array", View() as view), 1)] if not self._depends_on_scores(view.value):
+                    sinks.append(Biasing(view, float(times)))
+                case _:
+                    shift += Formula.sum([(term, times)])
+        makers = filter(None, map(self._index.producer, self._extent.layouts))
+        softmax = next((op for op in makers if op.name == "exp"), None)
+        if len(sinks) > 1 or not softmax or not shift.terms:
+            return None
+        scores, _ = self._scores(softmax.operands[0], self._extent.layouts[softmax.results[0]])
+        sink = sinks[0] if sinks else Biasing(View(0.0, (), constant(np.float32(0))), 1.0)
+        return Total(scores, sink).of_sink * shift.exponential()
 
     def _product(self, matmul: Op, layout: Layout) -> Formula | None:
         (ours, first), (theirs, second) = map(self.factors, matmul.operands, operand_layouts(matmul, layout))
@@ -250,12 +289,15 @@ class Reader:
             found := self._step(op, sides[0], layout, *self._scores(op.operands[sides[0]], layout))
         ):
             return found
-        raise NotAttention(f'the "{op.name}" at {op.source} does more to its scores than scale, bias or mask them')
+        raise NotAttention(f'the "{op.name}" at {op.source} does more to its scores than scale, cap, bias or mask them')
 
     def _step(
         self, op: Op, side: int, layout: Layout, scores: Exponential, shift: Formula
     ) -> tuple[Exponential, Formula] | None:
         """Applies one elementwise operation to the scores, which are its operand number `side`."""
+        is_bare = not (shift.terms or scores.steps or scores.squashed or scores.second)
+        if op.name == "tanh" and is_bare:
+            return Exponential(scores.product, squashed=Squashed(scores.product, scores.scale)), shift
         other = op.operands[-1 if side < len(op.operands) - 1 else side - 1]
         number, other_layout = self._number(other), of_operand(other, layout)
         if factor := constant_factor(self._index, op, side):
@@ -266,6 +308,10 @@ class Reader:
             if not self._depends_on_scores(other):
                 if shift.terms:
                     raise NotAttention("it adds a bias after subtracting the largest score, and so may overflow")
+                added = self.read(other, other_layout) if is_bare and sign > 0 and self._is_inside(other) else Formula()
+                second = next((atom for atom in added.atoms if isinstance(atom, Product)), None)
+                if second and added.ratio_to(Formula.of(second)) == scores.scale:
+                    return replace(scores, second=second), shift
                 bias = Biasing(view_of(self._index, other, other_layout), sign)
                 return _scaled(replace(scores, steps=(*scores.steps, bias)), 1.0, op.results[0].dtype), shift
             if not (added := self.read(other, other_layout)).is_of_row:
@@ -294,4 +340,4 @@ def _scaled(scores: Exponential, factor: float, dtype: DTypeLike) -> Exponential
         else Biasing(step.view, step.factor * factor, max(step.coarseness, coarseness))
         for step in scores.steps
     )
-    return Exponential(scores.product, scores.scale * factor, tuple(steps))
+    return replace(scores, scale=scores.scale * factor, steps=tuple(steps))

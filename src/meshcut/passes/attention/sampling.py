@@ -20,6 +20,7 @@ Indices = Sequence[np.ndarray]
 
 MOST_STATIC_ELEMENTS = 1 << 26
 MOST_DEPTH = 120
+SAMPLES = 1 << 14
 
 ELEMENTWISE: dict[str, Callable[..., Any]] = {
     **dict.fromkeys(["constrain", "convert_element_type", "materialize"], lambda x: x),
@@ -36,6 +37,7 @@ ELEMENTWISE: dict[str, Callable[..., Any]] = {
     "min": np.minimum,
     "exp": lambda x: np.exp(np.where(x > 89, np.inf, np.where(x < -104, -np.inf, x))),  # It has float32's range.
     "log": np.log,
+    "tanh": np.tanh,
     "sqrt": np.sqrt,
     "rsqrt": lambda x: 1 / np.sqrt(x),
     "square": np.square,
@@ -121,12 +123,22 @@ class Sampler:
             return at[op.params["dimension"]].astype(value.dtype)
         if (earlier := _indices_before(op, at)) is not None:
             return self.elements(op.operands[0], earlier)
+        if op.name == "concatenate":
+            return self._joined(op, at)
         if op.name in _REDUCTIONS and is_float(value):
             dims = op.params["axes"]
             summed = self.new_axes([op.operands[0].shape[dim] for dim in dims], at)
             elements = self.elements(op.operands[0], _placed(dict(zip(dims, summed, strict=True)), at))
             return reduced(elements, summed, _REDUCTIONS[op.name])
         return self._matmul(op, at) if op.name == "dot_general" else self.other(value, at)
+
+    def _joined(self, op: Op, at: Indices) -> np.ndarray:
+        dim, start, joined = op.params["dimension"], 0, np.zeros((), op.results[0].dtype)
+        for part in (each for each in op.operands if each.shape[dim]):
+            inside = [*at[:dim], np.clip(at[dim] - start, 0, part.shape[dim] - 1), *at[dim + 1 :]]
+            joined = np.where(at[dim] >= start, self.elements(part, inside), joined)
+            start += part.shape[dim]
+        return joined
 
     def _matmul(self, op: Op, at: Indices) -> np.ndarray:
         contracted, batch = op.params["dimension_numbers"]
@@ -137,6 +149,29 @@ class Sampler:
             fixed = dict(zip((*batch[side], *contracted[side]), shared, strict=True))
             product = product * self.elements(operand, _placed(fixed, own)).astype(np.float64)
         return reduced(product, summed)
+
+
+class EvenSampler(Sampler):
+    """Evaluates known arrays at evenly spread `places` of a shape, in evenly spread trips of the scans around it."""
+
+    def __init__(self, index: Index, trips: int, shape: Sequence[int]):
+        super().__init__(index)
+        self._trip, *self.places = _spread((trips, *shape))
+
+    def other(self, value: Value, at: Indices) -> np.ndarray:
+        stack = self.index.stack_of_row(value)
+        return self.elements(stack, [self._trip % stack.shape[0], *at]) if stack else super().other(value, at)
+
+
+def _spread(shape: tuple[int, ...]) -> list[np.ndarray]:
+    """Returns all the places of a small array, or else those of Roberts' sequence, which has a low discrepancy."""
+    if math.prod(shape) <= SAMPLES:
+        return [each.ravel() for each in np.indices(shape)]
+    root = 2.0
+    for _ in range(64):
+        root = (1 + root) ** (1 / (len(shape) + 1))
+    steps = np.arange(SAMPLES)
+    return [((0.5 + steps / root ** (dim + 1)) % 1 * size).astype(int) for dim, size in enumerate(shape)]
 
 
 def reduced(elements: np.ndarray, summed: Indices, reduce: Callable[..., Any] = np.sum) -> np.ndarray:

@@ -1,7 +1,8 @@
 """Adds the fused operations for a match to the graph, with the code that arranges their operands and results."""
 
+import contextlib
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 from functools import reduce
 from typing import Any
 
@@ -13,11 +14,11 @@ from jax import lax
 from meshcut.ir import Op, Region, Source, Value
 from meshcut.ir.build import constant
 from meshcut.ir.graph import Renaming
+from meshcut.passes.attention.algebra import Test
 from meshcut.passes.attention.index import Index
 from meshcut.passes.attention.layouts import (
     FEATURE,
     Layout,
-    MatmulDims,
     NotAttention,
     View,
     after_move,
@@ -28,6 +29,7 @@ from meshcut.passes.attention.layouts import (
 from meshcut.passes.attention.masks import Masks, is_low
 from meshcut.passes.attention.matching import Axes, Match, Result
 from meshcut.passes.attention.ranges import Between
+from meshcut.passes.attention.sampling import EvenSampler, Unknown
 from meshcut.passes.base import shared_table
 from meshcut.passes.tracing import instantiate, trace
 from meshcut.rules.attention.operation import DTYPES, Band, Extras, Form, Range, attention_backward_p, attention_p
@@ -49,7 +51,7 @@ def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tu
     if _widens_a_sum(index, found):
         dtype = np.dtype(np.float32)
     first, gradients = found.results[0], [each for each in found.results if each.name != "out"]
-    regions = {index.home[each.value] for each in gradients}
+    regions = {index.home[each.value] for each in (*gradients, *found.of_sink)}
     if (first.name == "out" and index.home[first.value] is not index.home[seed.results[0]]) or len(regions) > 1:
         raise NotAttention("its matmuls lie in different loops")
     zero = constant(np.zeros((), dtype))  # A recomputation that serves only `dv` reads no values.
@@ -57,18 +59,20 @@ def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tu
 
     ahead = _Writer(index, found, index.home[first.value], seed.source, dtype)
     form, extras = ahead.extras(masks_of(first), [x for x in found.results if x.name in ("out", "dv")])
-    out, *statistics = ahead.call(_forward, form, *(ahead.operand(name, inputs[name]) for name in "qkv"), *extras)
+    out, *statistics = ahead.call(_forward, form, *(ahead.operand(name, inputs) for name in "qkv"), *extras)
     made = {"out": out}
     if gradients:
         behind = _Writer(index, found, regions.pop(), gradients[-1].matmul.source, dtype)
         inputs |= {name: view for each in gradients for name, view in each.inputs.items()}
         inputs["out"] = _saved_out(index, first, dtype) or View(out, ahead.layout("out"), out)
-        q, k, v, saved, dout = (behind.operand(name, inputs[name]) for name in ("q", "k", "v", "out", "dout"))
+        q, k, v, saved, dout = (behind.operand(name, inputs) for name in ("q", "k", "v", "out", "dout"))
         form, extras = behind.extras(masks_of(gradients[-1]), gradients)
         results = behind.call(_backward, form, q, k, v, saved, *statistics, dout, *extras)
         made.update(zip(("dq", "dk", "dv"), results, strict=True))
+        if found.of_sink:
+            (made["dsink"],) = behind.call(_of_sink, None, behind.sink(), *statistics, saved, dout)
     renaming = {}
-    for each in found.results:
+    for each in (*found.results, *found.of_sink):
         writer = _Writer(index, found, index.home[each.value], each.matmul.source, dtype)
         renaming[each.value] = writer.result(each, made[each.name])
     forward = index.producer(out)
@@ -147,28 +151,38 @@ class _Writer:
         self._index.add(self._region, ops)
         return results
 
-    def layout(self, name: str) -> Layout:
-        """Returns the layout of one of the fused operation's operands or results."""
-        seed = self._found.extent.seed
+    def layout(self, name: str, is_second: bool = False) -> Layout:
+        """Returns the layout of one of the fused operation's operands or results, or of one product's part of it."""
+        if name == "dsink":
+            return (*self._found.axes.scores[:-1], ())
         if name in ("q", "k", "dq", "dk"):
-            return self._found.axes.of(
-                name, math.prod(seed.operands[0].shape[x] for x in MatmulDims.of(seed, 0).summed)
-            )
+            return self._found.axes.of(name, self._found.widths[is_second])
         layouts = [view.layout for each, view in self._found.inputs.items() if each in ("v", "dout")]
         layouts += [each.layout for each in self._found.results if each.name in ("out", "dv")]
         ends = (x.stride * x.size for layout in layouts for x in digits_of(layout) if x.axis == FEATURE)
         return self._found.axes.of(name, max(ends, default=1))
 
-    def operand(self, name: str, view: View) -> Value:
-        """Returns an input as the fused operation takes it."""
-        (rounded,) = self.call(_arranged, (view.layout, view.layout, view.dtype), view.value)
-        return self.call(_arranged, (view.layout, self.layout(name), self._dtype), rounded)[0]
+    def operand(self, name: str, inputs: dict[str, View]) -> Value:
+        """Returns an input as the fused operation takes it. The features of two products are joined."""
+        parts: list[Value] = []
+        for view in filter(None, (inputs[name], inputs.get(f"{name}2"))):
+            (rounded,) = self.call(_arranged, (view.layout, view.layout, view.dtype), view.value)
+            parts += self.call(_arranged, (view.layout, self.layout(name, bool(parts)), self._dtype), rounded)
+        return self.call(_joined, None, *parts)[0] if parts[1:] else parts[0]
 
     def result(self, result: Result, made: Value) -> Value:
         """Returns what the fused operation has made in the form that the graph had it in."""
+        layout, widths = self.layout(result.name, result.is_of_second), self._found.widths
+        if result.name in ("dq", "dk") and widths[1:]:
+            start = widths[0] * result.is_of_second
+            digits = tuple((each,) for each in cut(digits_of(layout[:-1]), digits_of(result.layout)))
+            summed = tuple(at for at, (digit,) in enumerate(digits) if not overlaps(result.layout, digit))
+            sizes = tuple(digit.size for (digit,) in digits)
+            (made,) = self.call(_part, (start, start + widths[result.is_of_second], sizes, summed), made)
+            layout = (*(dim for at, dim in enumerate(digits) if at not in summed), layout[-1])
         if result.is_scaled:
             (made,) = self.call(_sum, ((result.factor,), np.float32), made)
-        return self.call(_arranged, (self.layout(result.name), result.layout, result.value.dtype), made)[0]
+        return self.call(_arranged, (layout, result.layout, result.value.dtype), made)[0]
 
     def extras(self, masks: Masks, results: list[Result]) -> tuple[Form, list[Value]]:
         """Returns the form of the operation for some results, and the operands that bias and mask its scores."""
@@ -176,8 +190,7 @@ class _Writer:
         if added := masks.bias:
             (bias,) = self.call(_bias, (added.factor, added.coarseness), self._beside_scores(added.view, np.float32))
         if masks.tests:
-            arrays = [self._beside_scores(each.view, np.bool_) for each in masks.tests]
-            (mask,) = self.call(_all_hold, tuple(each.holds for each in masks.tests), *arrays)
+            (mask,) = self.call(_all_hold, None, *(self._any_holds([each, *each.unless]) for each in masks.tests))
         ranges = list(map(self._range, masks.ranges))
         if band := masks.form.band:
             ranges.insert(0, _band(band, axes))
@@ -189,8 +202,33 @@ class _Writer:
             rounds_weights=types == {np.dtype(jnp.bfloat16)},
             precision=lax.Precision.HIGHEST if is_precise else None,
             is_coarse=_is_coarse(self._index, self._found),
+            has_sink=self._found.results[0].sink is not None,
         )
-        return form, Extras(bias, mask, ranges).flat()
+        extras = Extras(bias, mask, ranges, self.sink() if form.has_sink else None)
+        if mask or len(ranges) > bool(band):
+            form = form._replace(density=min(form.density, self._visible_share(extras)))
+        return form, extras.flat()
+
+    def sink(self) -> Value:
+        """Returns the sink as the fused operation takes it."""
+        sink = self._found.results[0].sink
+        assert sink
+        return self.call(_sum, ((sink.factor,), np.float32), self._beside_scores(sink.view, np.float32))[0]
+
+    def _visible_share(self, extras: Extras[Value]) -> float:
+        """Measures the share of the scores that the masks allow. A mask that depends on the batch may allow all."""
+        shape = [math.prod(digit.size for digit in dim) for dim in self._found.axes.scores]
+        sampler = EvenSampler(self._index, self._index.trips(self._found.extent.seed), shape)
+        allowed = np.ones(len(sampler.places[0]), bool)
+        for parts in (*extras.ranges, *([(extras.mask,)] if extras.mask else [])):
+            with contextlib.suppress(Unknown):
+                first, *others = (sampler.elements(each, sampler.places) for each in parts)
+                allowed &= (first <= others[1]) & (others[1] <= others[0]) if others else first
+        return max(float(allowed.mean()), 1 / shape[-1])
+
+    def _any_holds(self, tests: Sequence[Test]) -> Value:
+        arrays = (self._beside_scores(each.view, np.bool_) for each in tests)
+        return self.call(_any_holds, tuple(each.holds for each in tests), *arrays)[0]
 
     def _beside_scores(self, view: View, dtype: Any) -> Value:
         """Lays out an array so that it broadcasts against the scores."""
@@ -203,10 +241,12 @@ class _Writer:
             return constant(np.full((1,) * len(self._found.axes.scores), clipped, np.int32))
 
         position = self._beside_scores(between.position, np.int32) if between.position else number(0)
-        if not between.base:
-            return Range(number(between.lowest), number(between.highest), position)
-        signs, arrays = [sign for sign, _ in between.base], [self._beside_scores(x, np.int32) for _, x in between.base]
-        low, high = self.call(_bounds, (tuple(signs), between.lowest, between.highest), *arrays)
+        low, high = number(between.lowest), number(between.highest)
+        if between.base:
+            limits = tuple(sign for sign, _ in between.base), between.lowest, between.highest
+            low, high = self.call(_bounds, limits, *(self._beside_scores(x, np.int32) for _, x in between.base))
+        if between.unless:
+            low, high = self.call(_opened, None, self._any_holds(between.unless), low, high)
         return Range(low, high, position)
 
 
@@ -224,6 +264,26 @@ def _bounds(limits: tuple[tuple[int, ...], float, float], *arrays: Array) -> tup
     is_empty = is_too_high | is_too_low
     low, high = jnp.where(is_open_below, least, low), jnp.where(is_open_above, most, high)
     return jnp.where(is_empty, most, low), jnp.where(is_empty, least, high)
+
+
+def _joined(_: None, *arrays: Array) -> Array:
+    return jnp.concatenate(arrays, -1)
+
+
+def _part(which: tuple[int, int, tuple[int, ...], tuple[int, ...]], gradient: Array) -> Array:
+    """Returns some of a gradient's features, summed over the heads that share them."""
+    start, end, sizes, summed = which
+    part = lax.slice_in_dim(gradient, start, end, axis=-1).reshape(*sizes, -1)
+    return part.astype(np.float32).sum(summed) if summed else part
+
+
+def _opened(_: None, is_open: Array, low: Array, high: Array) -> tuple[Array, Array]:
+    return jnp.where(is_open, np.int32(-(2**31)), low), jnp.where(is_open, np.int32(2**31 - 1), high)
+
+
+def _of_sink(_: None, sink: Array, shift: Array, total: Array, out: Array, dout: Array) -> Array:
+    mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
+    return -jnp.exp(sink - shift[..., None]) * (mean / total)[..., None]
 
 
 def _forward(form: Form, *operands: Array) -> Any:
@@ -260,8 +320,12 @@ def _bias(weighting: tuple[float, float], array: Array) -> Array:
     return jnp.where(is_low(bias), bias * np.float32(coarseness), bias) if coarseness > 1 else bias
 
 
-def _all_hold(wanted: tuple[bool, ...], *arrays: Array) -> Array:
-    return reduce(jnp.logical_and, (array if holds else ~array for holds, array in zip(wanted, arrays, strict=True)))
+def _all_hold(_: None, *arrays: Array) -> Array:
+    return reduce(jnp.logical_and, arrays)
+
+
+def _any_holds(wanted: tuple[bool, ...], *arrays: Array) -> Array:
+    return reduce(jnp.logical_or, (array if holds else ~array for holds, array in zip(wanted, arrays, strict=True)))
 
 
 def _band(band: Band, axes: Axes) -> Range[Value]:

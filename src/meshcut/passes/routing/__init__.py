@@ -4,7 +4,6 @@ A sort over the whole batch ties every token to every other, which blocks microb
 mesh. But the sort only serves `ragged_dot`. If all the rest treats each sorted row alike, and ends by undoing the sort
 or by summing over the rows, then any other order would give the same results. So the rows can stay where they are.
 
-    integers.py   works out the bounds of integer arrays, and which of them only count positions
     orders.py     follows a sort's permutation through the graph, and proves that no result depends on it
     counts.py     proves that the groups' sizes are the counts of the sort's keys
     unsort.py     the pass

@@ -13,7 +13,7 @@ import numpy as np
 
 from meshcut.ir import Op, Value
 from meshcut.ir.evaluate import bind
-from meshcut.passes.routing.integers import Integers, is_integer, keeps_flat_order, moves_whole_rows
+from meshcut.passes.attention.integers import Integers, is_integer, keeps_flat_order, moves_whole_rows
 from meshcut.rules.rounding import is_elementwise
 
 MOST_KEYS = 1 << 12

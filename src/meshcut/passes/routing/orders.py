@@ -20,7 +20,7 @@ import numpy as np
 
 from meshcut.ir import Op, Value
 from meshcut.passes.attention.index import Index
-from meshcut.passes.routing.integers import Integers, is_integer, keeps_flat_order
+from meshcut.passes.attention.integers import Integers, is_integer, keeps_flat_order
 from meshcut.passes.tiling.tiles import dims_sharing
 from meshcut.rules import rule_for
 from meshcut.rules.rounding import is_elementwise, is_in_place, picks_elements

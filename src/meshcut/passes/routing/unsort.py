@@ -13,10 +13,10 @@ from jax import lax
 from meshcut.ir import Op, Region, Source, Value
 from meshcut.ir.graph import Renaming
 from meshcut.passes.attention.index import Index
+from meshcut.passes.attention.integers import Digit, Integers, is_integer, moves_whole_rows
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.dead_code import remove_dead_code
 from meshcut.passes.routing.counts import are_counts
-from meshcut.passes.routing.integers import Digit, Integers, is_integer, moves_whole_rows
 from meshcut.passes.routing.orders import RAGGED_DOT, DependsOnOrder, Order
 from meshcut.passes.simplify import sink_broadcasts
 from meshcut.passes.tracing import instantiate, trace

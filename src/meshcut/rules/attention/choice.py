@@ -57,6 +57,7 @@ class Case(NamedTuple):
     def _for_exact(self) -> dict[str, bool]:
         return {
             f"the operands are {self.dtype}, and not bfloat16": self.dtype != "bfloat16",
+            "the cap is over 1,000": self.form.cap > 1000,  # Its tanh is right only to about 1e-7.
             "a head has over 256 features": max(self.features) > 256,
         }
 

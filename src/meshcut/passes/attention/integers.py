@@ -204,6 +204,9 @@ def _bounds_from(op: Op, operands: list[Known]) -> Bounds | None:
     if op.name in ("concatenate", "select_n"):
         cases = operands[op.name == "select_n" :]
         return min(each.low for each in cases), max(each.high for each in cases)
+    if op.name == "cumsum":
+        count = op.operands[0].shape[op.params["axis"]]
+        return min(operands[0].low * count, operands[0].low), max(operands[0].high * count, operands[0].high)
     if op.name == "sign":
         return max(min(operands[0].low, 1), -1), max(min(operands[0].high, 1), -1)
     if op.name == "not" and op.results[0].dtype == np.bool_:
@@ -222,6 +225,8 @@ def _bounds_of_pair(op: Op, a: Known, b: Known) -> Bounds | None:
         return (int(are_equal), int(not differ)) if name == "eq" else (int(differ), int(not are_equal))
     if name in ("div", "rem") and a.low >= 0 and b.low > 0:
         return (a.low // b.high, a.high // b.low) if name == "div" else (0, min(a.high, b.high - 1))
+    if name in ("div", "rem") and b.low > 0:
+        return (a.low, max(a.high, 0)) if name == "div" else (1 - b.high, b.high - 1)
     return None
 
 
