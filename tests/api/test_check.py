@@ -156,9 +156,10 @@ def test_the_reference_keeps_a_nan_in_a_large_maximum():
     assert meshcut.check(job, virtual=True).passed
 
 
-def test_a_batch_that_changes_shape():
-    with pytest.raises(meshcut.BadInput, match="Batch 1 has"):
-        meshcut.check(small_job(batch=lambda step: np.ones((8 + step, 6))), steps=2, virtual=True)
+def test_a_batch_may_change_its_sizes_but_not_its_rank():
+    assert meshcut.check(small_job(batch=lambda step: np.ones((8 + step, 6))), steps=2, virtual=True).passed
+    with pytest.raises(meshcut.BadInput, match="unlike the first"):
+        meshcut.check(small_job(batch=lambda step: np.ones((8,) * (1 + step) + (6,))), steps=2, virtual=True)
 
 
 def test_a_job_too_large_for_this_machine():

@@ -19,7 +19,7 @@ from meshcut.sharding import boxes
 from meshcut.weights.huggingface import arrays_in, with_all_bits
 from meshcut.weights.selection import FLOAT_DTYPES, converted
 
-GROUP_BYTES = 1 << 25
+GROUP_BYTES = 1 << 26
 """One order brings this much of the state, or else one leaf."""
 
 
