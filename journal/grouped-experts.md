@@ -35,6 +35,9 @@ Each step now counts its rows, and lends the busiest experts if that is quicker 
 That is lending by itself, under the old prices. Zipf's law has several busy experts, and lending each of them approaches the cost of gathering all.
 So the search now also prices four lent experts, or four times the rows if that is less. It cannot see how many other devices split the rows, so on a large mesh it prices lending too low. The timeline counts one lending exactly.
 
+Transformers' Mixtral with 16 experts and an untrained router, on eight workers that shared four busy cores, took 2.05 and 1.83 s before, and 1.62 and 1.35 s with lending alone.
+The new price then moved its plan to FSDP over four devices with two-way expert parallelism. That plan was not timed.
+
 At first the loops for lending and later rounds took the block's own rows and results. XLA then had to store both, although under an even load the loops make no trip: 3.3 ms of 14 in the other kernels of the 235B's backward block.
 The first round has more slots than there are rows. So the waiting rows now ride in its empty slots, and the loops work on its arrays alone.
 
@@ -59,6 +62,19 @@ For the 235B that is still about 2 s of waiting, to save 1 s of gathers. With ei
 | The estimator | It priced a matmul inside a fusion by its bytes, sorts at nothing, and a gather by its whole table. All three are mended. |
 
 ## What stands in the way
+
+**The aim of 2.6 times the model's flops at 750 TFLOP/s is missed.** These are the planner's first estimates. The first two columns have attention at 400 TFLOP/s, and the last two at its kernel's rate.
+
+| Job | Before, s | With the kernel and one lending, s | With attention's own kernel, s | Multiple |
+|---|--:|--:|--:|--:|
+| `dropless-30b` | 2.04 | 1.96 | 2.05 | 4.0 |
+| `dropless-47b` | 2.35 | 2.42 | 2.42 | 2.8 |
+| `dropless-141b` | 6.82 | 7.09 | 7.00 | 2.65 |
+| `dropless-235b` | 12.47 | 12.01 | 12.44 | 3.8 |
+
+The kernel saves a tenth of the experts' matmuls. The two jobs with eight large experts now pay for a lending in every block, 0.23 s for the 47B, which an even load would not need.
+The 47B's compiled schedule replays in 2.71 s under an even load, of which 0.87 s is waiting between machines. The 235B has 2.0 s of gathers and sums between machines that are not hidden, and 2.8 s of memory traffic.
+Applying the gates before the last matmul would spare a backward block one matmul and one all-to-all, about 8% of that step. It changes where results are rounded, and is not built.
 
 `gpu_floors.py`'s mixture has a floor of 0.173 s against tuned JAX's 0.090. That floor counts communication as free, and the plan pays for less of it with a pipeline whose bubble alone is 29% more matmuls.
 With communication, the compiled schedules replay in 0.291 s and 0.315 s. Without stages the floor is 0.130 s and the replay 0.373 s.
