@@ -1,7 +1,8 @@
 """Replaces library functions for a while, also where a module has imported them under a name of its own."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from meshcut.project.own_code import loaded_namespaces
@@ -15,17 +16,16 @@ def replaced(
 
     Modules that are imported in the block get their originals back too.
     """
-
-    def swap(by_id: Mapping[int, Any]) -> None:
-        for variables in (*(loaded_namespaces().values() if in_every_module else ()), *namespaces):
-            if not by_id.keys().isdisjoint(map(id, list(variables.values()))):
-                variables.update({name: by_id[id(value)] for name, value in variables.items() if id(value) in by_id})
-
-    swap({id(original): substitute for original, substitute in substitutes.items()})
+    references = list(map(sys.getrefcount, substitutes.values()))
     try:
-        yield
+        with replaced_at(sites_of(substitutes, namespaces, in_every_module)):
+            yield
     finally:
-        swap({id(substitute): original for original, substitute in substitutes.items()})
+        # A search takes a twentieth of a second, and can find a substitute only if something new refers to it.
+        if references != list(map(sys.getrefcount, substitutes.values())):
+            originals = [(substitute, original) for original, substitute in substitutes.items()]
+            for each in _sites(originals, namespaces, in_every_module):
+                each.variables[each.name] = each.substitute
 
 
 class Site(NamedTuple):
@@ -37,12 +37,18 @@ class Site(NamedTuple):
     substitute: Any
 
 
-def sites_of(substitutes: Mapping[Any, Any], namespaces: Sequence[dict[str, Any]]) -> list[Site]:
+def sites_of(
+    substitutes: Mapping[Any, Any], namespaces: Sequence[dict[str, Any]], in_every_module: bool = True
+) -> list[Site]:
     """Returns where `replaced` would put each substitute now."""
-    by_id, sites = {id(original): substitute for original, substitute in substitutes.items()}, []
-    for variables in (*loaded_namespaces().values(), *namespaces):
+    return _sites(substitutes.items(), namespaces, in_every_module)
+
+
+def _sites(pairs: Iterable[tuple[Any, Any]], namespaces: Sequence[dict[str, Any]], in_every_module: bool) -> list[Site]:
+    by_id, sites = {id(original): substitute for original, substitute in pairs}, []
+    for variables in (*(loaded_namespaces().values() if in_every_module else ()), *namespaces):
         if not by_id.keys().isdisjoint(map(id, list(variables.values()))):
-            sites += [Site(variables, name, x, by_id[id(x)]) for name, x in variables.items() if id(x) in by_id]
+            sites += [Site(variables, name, x, by_id[id(x)]) for name, x in list(variables.items()) if id(x) in by_id]
     return sites
 
 
@@ -56,7 +62,8 @@ def replaced_at(sites: Sequence[Site]) -> Iterator[None]:
         yield
     finally:
         for each in sites:
-            each.variables[each.name] = each.original
+            if each.variables.get(each.name) is each.substitute:
+                each.variables[each.name] = each.original
 
 
 def stand_in(kind: type, create: Callable[..., Any], **methods: Callable[..., Any]) -> Any:
