@@ -64,6 +64,27 @@ The memo's two kinds of look-up were not timed apart. What remains is mostly PyT
 
 The audit does not confirm its batches, or a resume would take 0.4 s for each earlier step. So the check is `Job.confirm_step`, and not a part of `batch`. That also puts it after the lazy rows, whose loading may set a variable.
 
+## Trying to win the time back
+
+A rerun of 8 layers is 1,800 operators and 1,200 functions, and its profile is flat. So no tuning gives the tenfold that a short step needs.
+
+| Way | Outcome |
+|---|---|
+| Checking a call while the workers run it | Kept. A call changes nothing, so the function that served the last two is started at once, and its result is dropped if the check finds another. JAX's tracing overlaps in the same way. |
+| The same for a step | Not built. A step overwrites the state, so a refusal would need an abort and a replay. And a leader that is being stopped commits all finished steps, so one could be committed unchecked. At best it halves the time. |
+| Skipping the rerun while no variable has changed | That is the wall. |
+| Checking in a forked child, while the loop goes on | A step's variables must go on in the parent, and its metrics would be returned before the verdict. |
+
+## Recording less
+
+A start recorded the step three times, in the command and in each loader.
+
+- **The third recording is gone,** unless the second comes upon new variables. It looked for state that no snapshot sees, and the first reruns do that too.
+- **An optimizer's update is recorded for two parameters of each kind,** and copied for the others (`updates.py`). It was nearly half of a recording. Nine optimizers gave the same fingerprints with and without.
+- An evaluation is no longer recorded again only because it has come upon a library's constants.
+
+A recording that is kept between starts was weighed. A loader must record in any case, since the tape compares with its own process's objects. So it would save only what the command does after that.
+
 ## What a step gets
 
 `deliver` makes contiguous clones. Keeping each tensor's strides would make them part of the batch's type, and end a run whose first batch happened to be whole.

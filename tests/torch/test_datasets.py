@@ -73,11 +73,10 @@ def test_an_evaluation_counts_the_examples_of_a_batch_sampler():
         return one_pass(meshcut.Evaluation(print, torch.utils.data.DataLoader(range(7), **options)), "valid")()
 
     whole = pass_of(batch_sampler=[[6, 5, 4], [3, 2, 1], [0]])
-    assert (whole.length, whole.examples, whole.batch(1).tolist()) == (3, (3, 1), [3, 2, 1])
+    assert (whole.length, whole.examples, whole.batch(1).tolist()) == (3, (3, 3, 1), [3, 2, 1])
     assert pass_of(batch_size=3, drop_last=True)[1:3] == (2, (3, 3))
     assert pass_of(batch_size=None).examples is None
-    with pytest.raises(meshcut.BadInput, match="batches of 1 and 2 examples"):
-        pass_of(batch_sampler=[[0], [1, 2], [3, 4]])
+    assert pass_of(batch_sampler=[[0], [1, 2], [3, 4]]).examples == (1, 2, 2)
 
 
 @pytest.mark.processes
