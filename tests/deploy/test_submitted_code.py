@@ -140,14 +140,18 @@ def test_a_machine_with_an_empty_cache_takes_the_trials_plan_if_it_traces_the_sa
         "    return meshcut.Job(mesh, lambda key: 0, np.int32, lambda w, x: (w + gain, {'w': w + gain}))\n"
     )
 
-    def train(cache: str, gain: int, variables: dict[str, str], *flags: str) -> None:
+    def train(cache: str, gain: int, variables: dict[str, str], *flags: str) -> subprocess.CompletedProcess:
         environment = os.environ | variables | {"XDG_CACHE_HOME": str(tmp_path / cache), "GAIN": str(gain)}
         line = ["train", job, "--mesh", "data=1", "--steps", "1", "--run-dir", tmp_path / "run", *flags]
-        subprocess.run([sys.executable, "-m", "meshcut.cli", *line], env=environment, check=True)
+        command = [sys.executable, "-m", "meshcut.cli", *line]
+        return subprocess.run(command, env=environment, stderr=subprocess.PIPE, text=True)
 
     train("here", 3, Mandate(code_path=str(tmp_path / "planned")).offer(), "--dry-run")
     code = msgspec.msgpack.decode((tmp_path / "planned").read_bytes(), type=Planned).code
     assert code.within(len(code.packed) + 1) == msgspec.structs.replace(code, compiled={})
-    train("there", 3 if is_same_program else 5, code.offer() | Mandate(submission="mark").offer())
-    assert bool(list(tmp_path.glob("there/**/bundles/*"))) != is_same_program
-    assert f'"w":{3 if is_same_program else 5}' in (tmp_path / "run" / "events.jsonl").read_text()
+    ended = train("there", 3 if is_same_program else 5, code.offer() | Mandate(submission="mark").offer())
+    if is_same_program:
+        assert ended.returncode == 0 and not list(tmp_path.glob("there/**/bundles/*"))
+        assert '"w":3' in (tmp_path / "run" / "events.jsonl").read_text()
+    else:
+        assert ended.returncode == 2 and "builds another program" in ended.stderr
