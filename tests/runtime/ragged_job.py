@@ -8,7 +8,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 
 
-def build(mesh, huge_at=-1, lengths=3, dtype="int32"):
+def build(mesh, huge_at=-1, lengths=3, dtype="int32", hurry=None):
     def init(key):
         return {"table": jax.random.randint(key, (12, 8), 0, 9).astype(dtype), "seen": 0}
 

@@ -11,9 +11,12 @@ import pytest
 
 import meshcut
 from meshcut.backends import additions
+from meshcut.commits import read_saved
 from meshcut.runtime import read_events
 from tests.runtime.commands import train
 from tests.runtime.ragged_job import build
+from tests.runtime.test_accelerator_workers import rehearse
+from tests.runtime.test_resizing import Machines
 
 JOB, MESH = Path(__file__).with_name("ragged_job.py"), {"data": 2, "model": 2}
 
@@ -60,6 +63,23 @@ def test_floats_have_the_same_digest_through_a_kill_and_a_resume(tmp_path):
         assert command.result()["failures"]
     with train(tmp_path / "run", *flags, steps=400, job=JOB) as command:
         assert command.result()["state_digest"] == wanted
+
+
+def test_an_accelerators_workers_load_new_shapes_too(tmp_path):
+    with rehearse(tmp_path, "--eval-every", 10, steps=10, job=JOB) as command:
+        assert not command.result()["failures"]
+    assert [event["metrics"]["rows"] for event in events(tmp_path, "step")] == on_one_device(build(MESH), 10)[1]
+
+
+def test_a_run_that_has_shrunk_compiles_its_shapes_for_the_smaller_mesh(tmp_path):
+    with Machines(tmp_path, "data=3,model=1", "--min-workers", 2, "--shrink-after", 1) as machines:
+        machines.start(0, 1, 2)
+        machines.train(steps=10**6, job=JOB).await_event("commit")
+        machines.agents[2].process.kill()
+        machines.await_commit_on(2)
+        steps = machines.stop()["committed_step"]
+    with read_saved(tmp_path / "run") as saved:
+        assert np.array_equal(saved.read_whole("table"), on_one_device(build(MESH), steps)[0]["table"])
 
 
 def test_a_shape_that_cannot_fit_ends_the_run_after_a_commit_of_the_step_before(tmp_path):

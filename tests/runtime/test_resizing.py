@@ -42,8 +42,9 @@ class Machines(contextlib.ExitStack):
             *flags,
         )
 
-    def train(self, *flags, steps: int = STEPS) -> Command:
-        self.run = self.enter_context(train(self.root / "run", *self._flags, *flags, mesh=self.mesh, steps=steps))
+    def train(self, *flags, steps: int = STEPS, job=JOB) -> Command:
+        command = train(self.root / "run", *self._flags, *flags, mesh=self.mesh, steps=steps, job=job)
+        self.run = self.enter_context(command)
         return self.run
 
     def start(self, *hosts: int) -> None:

@@ -70,7 +70,7 @@ BUGS = {
         {"abort"},
     ),
     "an understated memory bound": Bug(
-        "compiler/building.py",
+        "backends/bounds.py",
         {"target, _held_by_training(executables))": "target, HeldBytes())"},
         "heavy",
         ["kill-worker"],

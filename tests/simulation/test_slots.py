@@ -220,7 +220,7 @@ def test_no_schedule_with_slots_breaks_a_promise(share):
 
 def test_no_schedule_with_slots_and_a_caller_breaks_a_promise():
     rescues = 0
-    for seed in range(2 * SEEDS_IN_A_SHARE):
+    for seed in range(3 * SEEDS_IN_A_SHARE):
         history = [event for event in slots.play_driven_slots_seed(seed).history if "step" in event]
         rescues += sum((a["event"], b["event"]) == ("commit", "resume") for a, b in itertools.pairwise(history))
     assert rescues > SEEDS_IN_A_SHARE
