@@ -161,6 +161,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [The interpreter of the PyTorch front end](pytorch-interpreter.md)
 - [Published PyTorch models, as users train them](pytorch-breadth.md)
 - [The PyTorch front end against its targets](pytorch-targets.md)
+- [Trainers, and the branches that they need](trainers.md)
 - [A loop of the user's own around a run](open.md)
 - [`meshcut.jit` as a stand-in for `jax.jit`](jit-stand-in.md)
 

@@ -295,6 +295,11 @@ class OwnGenerator(Noisy):
         return {"id": self.generator.integers(1 << 30)}
 
 
+class CountingReads(Noisy):
+    def __getitem__(self, index):
+        return {"id": super().__getitem__(index)["id"] + Noisy.reads}
+
+
 class Unseeded(data.Sampler):
     def __iter__(self):
         return iter(np.random.default_rng().permutation(COUNT))
@@ -319,10 +324,65 @@ def with_own_generator(examples, generator=np.random.default_rng(0)):
     return {"id": generator.random(len(examples))}
 
 
+def counting_calls(examples, calls=itertools.count()):
+    return {"id": np.full(len(examples), next(calls))}
+
+
+class LazilySeeded:
+    """Makes its generators in its first call, as Transformers' collators do."""
+
+    def __init__(self, seed=1):
+        self.seed, self.own = seed, None
+
+    def __call__(self, examples):
+        self.own = self.own or (seeded(self.seed), random.Random(self.seed), np.random.RandomState(self.seed))
+        drawn = torch.rand((), generator=self.own[0]).item(), self.own[1].random(), self.own[2].rand()
+        return {"id": np.array([sum(drawn) + each["id"] for each in examples])}
+
+
+def prepared(loader):
+    accelerate = pytest.importorskip("accelerate")
+    config = accelerate.DataLoaderConfiguration(use_seedable_sampler=True, data_seed=3)
+    return accelerate.Accelerator(cpu=True, dataloader_config=config).prepare(loader)
+
+
+WITH_GENERATORS = {
+    "dataset": lambda: data.DataLoader(OwnGenerator(), 4),
+    "collator": lambda: data.DataLoader(Noisy(), 4, collate_fn=with_own_generator, num_workers=2),
+    "lazy collator": lambda: data.DataLoader(Noisy(), 4, collate_fn=LazilySeeded()),
+    "collator of a stream": lambda: data.DataLoader(Sharded(), 4, collate_fn=LazilySeeded()),
+}
+
+
+@pytest.mark.parametrize("name", WITH_GENERATORS)
+def test_a_generator_that_the_data_keeps_is_seeded_for_each_use(name):
+    build = job_of(WITH_GENERATORS[name])
+    disturbed = Run(7).train(build, 3, machines=2).train(build, 12, faults=[8])
+    assert_equal(disturbed.batches, Run(7).train(build, 12).batches)
+    assert len(set(disturbed.rows("id"))) == 48
+
+
+def test_the_seed_of_such_a_generator_still_counts():
+    one, other = (ids_of(partial(data.DataLoader, Noisy(), 4, collate_fn=LazilySeeded(x)), 2) for x in (1, 2))
+    assert one != other
+
+
+def test_accelerates_loader_gives_its_own_order():
+    def loader():
+        return prepared(data.DataLoader(Noisy(20), 4, shuffle=True))
+
+    own = loader()
+    assert ids_of(loader, 10) == [int(row) for _ in range(2) for batch in own for row in batch["id"]]
+    with pytest.raises(DataFault, match="skips batches"):
+        ids_of(
+            lambda: pytest.importorskip("accelerate").skip_first_batches(prepared(data.DataLoader(Sharded(), 4)), 1), 1
+        )
+
+
 RAGGED = [{"id": torch.ones(1 + at // 6)} for at in range(COUNT)]
 REFUSED = {
     "Pad": partial(data.DataLoader, RAGGED, 4),
-    "another example each time": partial(data.DataLoader, OwnGenerator(), 4),
+    "another example each time": partial(data.DataLoader, CountingReads(), 4),
     "another order each time": partial(data.DataLoader, Noisy(), 4, sampler=Unseeded()),
     "one of 2 parts": partial(data.DataLoader, Noisy(), 4, sampler=data.DistributedSampler(Noisy(), 2, 0)),
     "is an iterator": partial(data.DataLoader, Noisy(), 4, sampler=itertools.count()),
@@ -330,8 +390,8 @@ REFUSED = {
     "yields no batch": partial(data.DataLoader, Noisy(3), 4, drop_last=True),
     "other records each time": partial(data.DataLoader, Counting(), 4),
     "its own `__iter__`": partial(Scaling, range(8), 4),
-    "collator gives another batch": partial(data.DataLoader, Noisy(), 4, collate_fn=with_own_generator, num_workers=2),
-    "another batch each time": partial(data.DataLoader, Sharded(), 4, collate_fn=with_own_generator),
+    "collator gives another batch": partial(data.DataLoader, Noisy(), 4, collate_fn=counting_calls, num_workers=2),
+    "another batch each time": partial(data.DataLoader, Sharded(), 4, collate_fn=counting_calls),
     "KeyError": partial(data.DataLoader, Noisy(), 4, collate_fn=lambda examples: examples[0]["label"]),
 }
 

@@ -60,8 +60,8 @@ def eager(make, step, batch, schedule, state, steps):
     for n in range(steps):
         reported = step(model, optimizer, meshcut.torch.deliver(batch(n)))
         metrics.append({k: _copied(v) for k, v in reported.items()})
-        if scheduler:
-            scheduler.step()
+        for each in scheduler if isinstance(scheduler, list) else filter(None, [scheduler]):
+            each.step()
     return Trained(metrics, {name: each.detach().double().numpy() for name, each in tensors_of(model).items()})
 
 

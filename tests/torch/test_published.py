@@ -88,8 +88,8 @@ def written_in(path, expression):
 USES_OF_LAYOUT = [
     "model[0](x).split(sizes.tolist())[0]",
     "model[0](x)[: sizes[0]]",
-    "model[0](x)[torch.arange(6) < sizes[0]]",
-    "model[0](x)[x[:, 0].argsort() < sizes[0]]",
+    "model[0](x)[torch.arange(6) < sizes[0]].flip(0)",
+    "model[0](x)[x[:, 0].argsort() < sizes[0]].flip(0)",
     "x.index_put((x[:, 0].argsort() < sizes[0],), model[0](x)[:2])",
     "model[0](x)[:2].repeat_interleave(sizes, 0)",
     "model[0](x) if sizes.max() > 3 else model[1](x)",

@@ -243,7 +243,7 @@ def every_hundredth():
     global counter
     counter += 1
     if counter % 100 == 0:  # refused
-        return 2
+        history.append(1)
     return 1
 
 
@@ -276,7 +276,7 @@ def writes_an_array():
 
 def writes_a_real_tensor():
     outside.add_(1)
-    return 2 if outside > 50 else 1  # refused
+    return [1, 2][int(outside) // 50]  # refused
 
 
 def reads_the_clock():
@@ -348,7 +348,7 @@ def test_a_branch_on_a_counter_is_fine_if_only_the_first_step_differs():
 def test_a_branch_on_a_buffer_is_refused_with_the_step_at_which_it_turns():
     def late(model, optimizer, batch):
         metrics = step(model, optimizer, batch)
-        return metrics | {"loss": metrics["loss"] * (2 if model[1].num_batches_tracked > 500_000 else 1)}
+        return metrics | {"loss": metrics["loss"] * len("ab" if model[1].num_batches_tracked > 500_000 else "a")}
 
     with pytest.raises(BadInput, match="in step 500001 than in step 500000"):
         initial_state(meshcut.torch.job({"data": 1}, making(), late, batch))

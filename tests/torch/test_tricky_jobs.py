@@ -10,23 +10,17 @@ from tests.torch.tricky_jobs import CASES, batch
 
 REFUSED = {
     "branch_on_data_inside_try",
-    "branch_on_the_rate",
-    "counter_in_a_default_argument",
     "counter_in_a_numpy_array",
-    "counter_in_slots",
     "counter_of_itertools",
     "counter_that_goes_to_numpy",
     "counter_that_is_a_key",
     "counter_that_is_a_string",
     "counter_that_is_an_index",
     "counter_that_is_in_a_set",
-    "counter_that_is_tested_inside_try",
     "counter_that_is_text",
     "counter_that_seeds_a_generator",
     "layers_that_take_turns",
     "loss_that_is_parsed_from_text",
-    "schedule_from_the_optimizers_own_count",
-    "selection_by_a_mask",
     "unfreezing_after_a_few_steps",
 }
 

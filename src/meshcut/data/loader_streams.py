@@ -16,7 +16,7 @@ from meshcut.data.cursor import Form
 from meshcut.data.loaders import collated, own_collator, require_repeated
 from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, known_shuffles
 from meshcut.data.records import hash_record
-from meshcut.data.samplers import require_plain_loader
+from meshcut.data.samplers import plain_loader
 from meshcut.data.seeding import Generators, mixed
 from meshcut.data.sources import Opened, Streamed
 from meshcut.data.stacking import Records, stacked
@@ -32,7 +32,7 @@ class LoadedStream(Streamed):
     gives_tensors = may_be_ragged = True
 
     def __init__(self, loader: torch_data.DataLoader[Any], gives_batches: bool = False) -> None:
-        require_plain_loader(loader)
+        loader = plain_loader(loader)
         self._loader, self.batch_size = loader, loader.batch_size
         self._has_collated = False
         self.gives_batches = gives_batches and not loader.batch_size

@@ -1,11 +1,10 @@
 """Takes a PyTorch `DataLoader` over a map-style dataset apart, so that any of its batches can be made directly.
 
-The sampler gives the indices (samplers.py), the dataset the examples, and `collate_fn` the batch. The global generators
-are seeded for each example by its position, and for the collator by the batch's. So the number of workers, the mesh and
-a resume change no bit.
+The sampler gives the indices (samplers.py), the dataset the examples, and `collate_fn` the batch. The global
+generators, and any that those two keep, are seeded for each example by its position, and for the collator by the
+batch's. So the number of workers, the mesh and a resume change no bit.
 """
 
-import contextlib
 import functools
 import pickle
 from collections.abc import Callable, Sequence
@@ -17,10 +16,11 @@ from torch.utils import data as torch_data
 
 from meshcut.data.corpus import hash_dataset
 from meshcut.data.cursor import Form
+from meshcut.data.kept_generators import KeptGenerators, kept_by
 from meshcut.data.map_style import is_plain_table
 from meshcut.data.nests import leaves_in_order, map_in_order
 from meshcut.data.records import detached, hash_record
-from meshcut.data.samplers import Sampling
+from meshcut.data.samplers import Sampling, plain_loader
 from meshcut.data.seeding import generators_restored, mixed, seed_all, seeded
 from meshcut.data.sources import Indexed
 from meshcut.data.stacking import Column, Records, stacked
@@ -29,9 +29,8 @@ from meshcut.errors import DataFault, MeshcutError
 
 _HASHED_EXAMPLES = 32
 _NOT_REPEATED = (
-    "The DataLoader's {part} each time for the same {given}, so a run could not repeat a step. Have it draw from "
-    "`random`, `np.random` or `torch`, which Meshcut seeds, and not from a generator that it keeps. For a library's "
-    "object, leave out its `seed`, or seed it from one of those in each call."
+    "The DataLoader's {part} each time for the same {given}, so a run could not repeat a step. Have it draw only "
+    "from generators of `random`, NumPy or PyTorch, which Meshcut seeds, and keep nothing else from call to call."
 )
 _LAZY_DTYPES = (torch.bool, torch.uint8, torch.int8, torch.int16, torch.int64, torch.float16, torch.float32)
 """A lazy leaf is one of NumPy's, and from these dtypes it comes to a PyTorch step as the same tensor."""
@@ -47,6 +46,7 @@ class LoadedExamples(Indexed):
     gives_tensors = may_be_ragged = True
 
     def __init__(self, loader: torch_data.DataLoader[Any], gives_batches: bool = False) -> None:
+        loader = plain_loader(loader)
         self._loader, self._sampling = loader, Sampling(loader)
         self._is_batched = loader.batch_sampler is not None
         self._gives_items = gives_batches and not self._is_batched
@@ -180,7 +180,7 @@ class _Reading:
         if not collates:
             return pickle.dumps(self.examples(indices, seeds))
         if self.sees_batches:
-            with seeded(seeds[0]):
+            with seeded(seeds[0]), self._kept.seeded(seeds[0]):
                 examples = self._dataset.__getitems__(indices)
         elif self._runs_no_code and self._collate is torch_data.default_collate:
             examples = [self._dataset[index] for index in indices]
@@ -196,8 +196,13 @@ class _Reading:
         with generators_restored():
             for index, seed in zip(indices, seeds, strict=True):
                 seed_all(seed)
-                examples.append(detached(self._example(index)))
+                with self._kept.seeded(seed):
+                    examples.append(detached(self._example(index)))
         return examples
+
+    @functools.cached_property
+    def _kept(self) -> KeptGenerators:
+        return KeptGenerators([self._dataset, None if self._is_batched else self._collate])
 
     def _example(self, index: Any) -> Any:
         if not self._is_batched:
@@ -228,7 +233,11 @@ def collated(collate: Callable[[Any], Any], examples: Any, seed: int) -> Any:
     """Calls a collator. It would fail on the same examples again, so its error is one in the data."""
     is_default = collate is torch_data.default_collate
     try:
-        with contextlib.nullcontext() if is_default else seeded(seed):
+        if is_default:
+            return collate(examples)
+        with seeded(0):
+            kept = kept_by(collate, lambda: collate(detached(examples)))
+        with seeded(seed), kept.seeded(seed):
             return collate(examples)
     except (OSError, MemoryError, MeshcutError):
         raise

@@ -49,7 +49,7 @@ class Sampling:
     """
 
     def __init__(self, loader: torch_data.DataLoader[Any]) -> None:
-        require_plain_loader(loader)
+        loader = plain_loader(loader)
         self._loader = loader
         batches: Any = loader.batch_sampler
         is_plain = type(batches) is torch_data.BatchSampler
@@ -59,6 +59,8 @@ class Sampling:
         self._drops_last: bool = is_plain and batches.drop_last
         self.is_sequential = type(self._sampler) is torch_data.SequentialSampler
         self._walks: list[_Walk] = []
+        self._latest: tuple[int, Any, torch.Generator | None] | None = None
+        """The pass before which the sampler of `batches_of_a_pass` stands, with that copy and its generator."""
         for sampler in _layers(self._sampler):
             _require_whole_dataset(sampler)
 
@@ -99,13 +101,18 @@ class Sampling:
             raise _no_examples()
         return [index for batch in drawn for index in batch] if self._is_grouped else drawn
 
-    def batches_of_a_pass(self) -> list[list[Any]]:
+    def batches_of_a_pass(self, passes: int = 0) -> list[list[Any]]:
         """Returns the batches of one pass as the loader yields them, even if one is short."""
         if not isinstance(self._sampler, Sized):
             raise DataFault("The DataLoader's sampler has no `len`, so it may never end. Give it one, to evaluate.")
-        sampler, generator = self._thawed(0, seed=0)
-        _set_epoch(sampler, 0)
-        drawn = list(itertools.islice(_draws(sampler, generator, seed=0), len(self._sampler)))
+        can_jump = not passes or self._pass_length or type(self._sampler).__name__ == "SeedableRandomSampler"
+        if can_jump or not self._latest or self._latest[0] > passes:
+            self._latest = passes * bool(can_jump), *self._thawed(passes * bool(can_jump), seed=0)
+        (first, sampler, generator), self._latest = self._latest, None
+        for number in range(first, passes + 1):
+            _set_epoch(sampler, number)
+            drawn = list(itertools.islice(_draws(sampler, generator, seed=number), len(self._sampler) + 1))
+        self._latest, drawn = (passes + 1, sampler, generator), drawn[: len(self._sampler)]
         if self._is_grouped:
             return drawn
         size = self._plain_size
@@ -220,8 +227,18 @@ class Sampling:
         return chunk
 
 
-def require_plain_loader(loader: torch_data.DataLoader[Any]) -> None:
-    """Refuses a subclass that makes its batches in its own way, since taking it apart would leave that code out."""
+def plain_loader(loader: Any) -> torch_data.DataLoader[Any]:
+    """Returns a loader, or the one inside Accelerate's, which in a single process only moves batches to a device.
+
+    It refuses a subclass that makes its batches in its own way, since taking it apart would leave that code out.
+    """
+    if type(loader).__module__ == "accelerate.data_loader" and type(loader).__name__.startswith("DataLoader"):
+        if loader.skip_batches or sys.modules["accelerate"].PartialState().num_processes > 1:
+            raise DataFault(
+                "Accelerate's loader skips batches, or gives one process's share. Meshcut shares out each batch, and "
+                "resumes by itself. Use no launcher and no skip_first_batches."
+            )
+        loader = loader.base_dataloader
     for method in ("__iter__", "_get_iterator"):
         if getattr(type(loader), method, None) is not getattr(torch_data.DataLoader, method):
             raise DataFault(
@@ -229,6 +246,7 @@ def require_plain_loader(loader: torch_data.DataLoader[Any]) -> None:
                 "apart, and would not run that code. Give a plain DataLoader, with any changes to its batches in "
                 "`collate_fn`. If a library has wrapped your loader, give the one that you made."
             )
+    return loader  # type: ignore[no-any-return]
 
 
 def _require_whole_dataset(sampler: Any) -> None:

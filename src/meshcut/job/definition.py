@@ -22,6 +22,7 @@ from meshcut.job.weights import Sources
 from meshcut.metrics.media import Decode
 
 _REQUIRED = ("init", "batch", "step")
+_RUN_OPTIONS = ("steps", "eval_every", "commit_every", "keep", "keep_every")
 
 AxisRules = Mapping[str, Any] | Sequence[tuple[str, Any]]
 """Maps each of Flax's logical axis names to a mesh axis, to several, or to None."""
@@ -97,6 +98,8 @@ class Job:
     """Evaluations over whole data sets, by name. They run whenever `evaluate` would."""
     shape_changes: Sequence[int] = ()
     """Each n from which `batch(n)` has other shapes than before. A `Feed` or a `Schedule` brings its own."""
+    run_options: Mapping[str, int] = field(default_factory=dict)
+    """Options of `train` that a new run takes if it is not given them. `steps` is where the job's schedule ends."""
     for_shapes: Callable[[int], "Job"] | None = None
     """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
     prepare_batches: Callable[..., None] | None = None
@@ -131,6 +134,8 @@ class Job:
         if not isinstance(self.logical_axis_rules, Mapping) and not all(map(_is_pair, self.logical_axis_rules)):
             raise BadInput('The job\'s `logical_axis_rules` are not a dict or pairs. Write them like {"mlp": "model"}.')
         require_evaluations(self.evaluations)
+        if unknown := set(self.run_options) - set(_RUN_OPTIONS):
+            raise BadInput(f"The job's `run_options` have {min(unknown)!r}. Give only {', '.join(_RUN_OPTIONS)}.")
         if self.evaluate and not self.eval_batch:
             raise BadInput("The job has `evaluate` but no `eval_batch`. Give it a function from step number to batch.")
         changes = self.shape_changes if _has_items(self.shape_changes) else getattr(self.batch, "shape_changes", ())

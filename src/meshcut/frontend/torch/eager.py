@@ -19,6 +19,7 @@ from meshcut.data.placing import for_shapes
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.batches.delivery import Batches, Evaluations, deliver, leaves_of
 from meshcut.frontend.torch.recording.program import evaluation_key, step_key
+from meshcut.frontend.torch.recording.schedule import stepping
 from meshcut.frontend.torch.state.overlay import Overlay
 from meshcut.frontend.torch.state.placement import note_names_of_the_host
 from meshcut.frontend.torch.state.seeds import CudaGenerator
@@ -144,7 +145,7 @@ class _Loop:
         with user_code("running the schedule", "Correct the schedule."), warnings.catch_warnings(action="ignore"):
             for _ in range(self._position, number):
                 if self._scheduler:
-                    self._scheduler.step()
+                    stepping(self._scheduler)()
         self._position = number
 
     def _tensors(self, request: _Request) -> dict[str, torch.Tensor]:

@@ -25,6 +25,8 @@ OTHER_LAYOUT = (
     "the model takes a size or a branch from the batch, and this batch would give it another than the first ones did, "
     "so give all batches one layout, as with images of one size"
 )
+FOR_ANY_BATCH: set[str] = set()
+"""The installed files that may not look at a layout. A trainer's counts of tokens agree in some batches by chance."""
 COMPARED_BATCHES = 8
 _MOST_REMEMBERED = 1024
 

@@ -5,6 +5,7 @@ and with the same weights. So a hook, a wrapper or a replaced method matters onl
 """
 
 import contextlib
+import inspect
 import itertools
 from collections.abc import Callable, Sequence
 from functools import partial, update_wrapper
@@ -106,7 +107,9 @@ class _Uses:
             except BadInput:
                 if not self._has_called_backward:  # After that, the step may miss its gradients.
                     raise
+        switches = {name for module in modules for name in _own_keywords(module)}
         uses = [use for use in self._uses if use.module in self._pairing.counterparts]
+        uses = [use._replace(kwargs={key: x for key, x in use.kwargs.items() if key not in switches}) for use in uses]
         return list({(x.module, x.method, repr(private.map_leaves(_form, x[2:]))): x for x in uses}.values())
 
     def _methods_of(self, module: Module) -> set[str]:
@@ -132,6 +135,13 @@ class _Uses:
         if any(isinstance(x, tensors.TracedTensor) and self._replay.value(x).call.serial > start for x in found):
             self._uses[before:] = [use]
         return result
+
+
+def _own_keywords(module: Module) -> set[str]:
+    """Returns the options that a replaced `forward` adds to its class's, as TRL's does. A reader gives none."""
+    forward = vars(module).get("_original_forward") or vars(module).get("forward")
+    options = getattr(forward, "__kwdefaults__", None) or {}
+    return options.keys() - inspect.signature(type(module).forward).parameters.keys() if options else set()
 
 
 def _form(leaf: Any) -> Any:

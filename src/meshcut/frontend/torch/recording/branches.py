@@ -1,7 +1,7 @@
 """Lets Python branch on a counter or a flag, if the branch goes the same way in every step but the first.
 
     if self.n_averaged == 0: ...      # true in the first step, and false ever after
-    if counter % 100 == 0: ...        # refused, because it changes at step 100
+    if counter % 100 == 0: ...        # changes at step 100, so selection.py takes both branches
 
 A *counter* here is a small part of the state that no batch and no random draw ever feeds. Its values can be worked out
 while the step is recorded. Each branch that relies on one leaves a guard. The counters are then run ahead by themselves
@@ -103,6 +103,7 @@ class Counters:
                     f"{step - 1}, but the step is compiled once.",
                     "Compute both outcomes and choose with torch.where, or put the decision in the batch as a factor. "
                     "To accumulate gradients, give the step the whole batch.",
+                    may_be_a_test=True,
                 ).at(guards[int(held.argmin())].where)
 
 

@@ -11,6 +11,7 @@ from meshcut.frontend.torch.symbolic import tensors
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.frontend.torch.tracing.selection import Selections
 from meshcut.frontend.torch.tracing.session import storage_id
 
 
@@ -26,6 +27,7 @@ class Changing:
     """The paths of the tensors from outside `make` that a step writes to."""
     apart: set[str] = field(default_factory=set)
     """The paths of the tensors that share memory with another after the first step, but not after the second."""
+    selections: Selections = field(default_factory=Selections)
     is_state_read: bool = False
     """Whether a step could tell an optimizer that has no state from one with zeros."""
 

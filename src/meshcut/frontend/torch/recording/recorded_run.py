@@ -31,7 +31,7 @@ from meshcut.frontend.torch.state.overlay import Overlay, wired
 from meshcut.frontend.torch.state.placement import note_names_of_the_host
 from meshcut.frontend.torch.state.seeds import Seeds
 from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind
-from meshcut.frontend.torch.symbolic.refusals import Untraceable
+from meshcut.frontend.torch.symbolic.refusals import Undecided, Untraceable
 from meshcut.frontend.torch.symbolic.tripwires import Alarm
 from meshcut.frontend.torch.symbolic.values import constant
 from meshcut.frontend.torch.tracing.replay import Replay
@@ -78,7 +78,7 @@ class RecordedRun:
                     if not made:
                         with rewinding.lasting():
                             self._prepare_batches(shapes, check)
-                    with self._adopting(), self._replay:
+                    with self._adapting(), self._replay:
                         of_callbacks = self.recorder.before_callbacks
                         self.recorder.begin()
                         rewinding.require_same(made := made or self.recorder.made, self.recorder.made)
@@ -97,10 +97,13 @@ class RecordedRun:
             self._evaluate_at_start()
 
     @contextlib.contextmanager
-    def _adopting(self) -> Iterator[None]:
-        """Returns a context that drops the refusal of a write to a real tensor, if the next attempt can adopt that."""
+    def _adapting(self) -> Iterator[None]:
+        """Returns a context that drops a refusal if the next attempt can adopt its tensor, or select at its test."""
         try:
             yield
+        except Undecided as refusal:
+            if not self._changing.selections.add(refusal):
+                raise
         except BadInput:
             if not (self._replay.memory.real_writes and self.recorder.needs_adoption(self.start.moment)):
                 raise
@@ -157,8 +160,14 @@ class RecordedRun:
         evaluated = {}
         with Refusals() as refusals:
             for name, each in self.evaluations.items():
-                with refusals.part(), self._replay.raising_caught_refusals():
-                    evaluated[name] = self.recorder.evaluate(*each, moment)
+                try:
+                    with self._replay.raising_caught_refusals():
+                        evaluated[name] = self.recorder.evaluate(*each, moment)
+                except BadInput as refusal:
+                    if isinstance(refusal, Undecided) and self._changing.selections.is_new(refusal):
+                        raise  # The next attempt may get past it.
+                    with refusals.part():
+                        raise
         return evaluated
 
     def _follow_skipped_steps(self, flags: Sequence[str] = ()) -> bool:

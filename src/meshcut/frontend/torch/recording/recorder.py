@@ -35,6 +35,7 @@ from meshcut.frontend.torch.state.scalars import PythonMath, Setting, as_number
 from meshcut.frontend.torch.state.shared_memory import has_bytes, local_variables
 from meshcut.frontend.torch.symbolic import identity, refusals, tensors, values
 from meshcut.frontend.torch.symbolic.dtypes import to_numpy
+from meshcut.frontend.torch.symbolic.masked import Masked
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
@@ -89,6 +90,7 @@ class Recorder:
     def begin(self) -> None:
         """Takes things as they are now for the start of the run."""
         self._snapshot = self.session.snapshot()
+        self._changing.selections.find_functions()
         self.made = self._latest = Recorded(self._read_state())
         self._announce_state()
         self._replay.foresee = self._foresee
@@ -224,7 +226,7 @@ class Recorder:
         namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
         changed_array = memory.watch(reached)
         with recording_prints(self._replay.value) as (prints, printed), PythonMath(reached).shown(may_import=True):
-            with self._without_unknowns(reached), self.seal.closed(namespaces):
+            with self._without_unknowns(reached), self.seal.closed(namespaces), self._selecting():
                 tracer = partial(identity.tracer_for, refuse=self._refuse_identity)
                 with noticing_callbacks(reached, self._add_callback, self._add_data, self.seal.follow, tracer):
                     returned = call(batch)
@@ -256,12 +258,15 @@ class Recorder:
                 stack.enter_context(self._copying_updates())
                 stack.enter_context(memo.for_optimizers(self.session.optimizers, replay.add_condition))
                 batch = self._begin(batches, given)
-                with recording_prints(replay.value) as (prints, printed):
+                with recording_prints(replay.value) as (prints, printed), self._selecting():
                     returned = self.session.evaluate(function, batch) if function else self._take_step(batch)
                 yield Recorded({}, self._metrics(returned, "it") | printed, self._checks(), prints)
         finally:
             replay.memo = None
             vars(self).update(own)
+
+    def _selecting(self) -> contextlib.AbstractContextManager[None]:
+        return self._changing.selections.rewritten(self.session, self._replay)
 
     def _refuse_identity(self) -> None:
         self._replay.origin = values.Origin()
@@ -472,6 +477,8 @@ class Recorder:
         for name, leaf in leaves_of(returned).items():
             if type(leaf) is Tripwire:
                 leaf.ring()
+            if type(leaf) is Masked:
+                leaf.refuse()
             if isinstance(leaf, np.ndarray):
                 leaf = torch.from_numpy(leaf.copy())
             leaf = as_number(leaf) if isinstance(leaf, Real | np.bool_) else leaf

@@ -82,6 +82,16 @@ def apply_settings(optimizer: Any, settings: Settings) -> None:
         group[key] = value
 
 
+def stepping(scheduler: Any) -> Callable[[], object]:
+    """Returns what steps a scheduler, or each of a list, a tuple or a dict of them in turn."""
+    if hasattr(scheduler, "step") or not isinstance(scheduler, list | tuple | dict):
+        return scheduler.step  # type: ignore[no-any-return]
+    steps = [stepping(each) for each in (scheduler.values() if isinstance(scheduler, dict) else scheduler)]
+    for step in steps:
+        inspect.signature(step).bind()
+    return lambda: [step() for step in steps]
+
+
 def _is_pure(scheduler: Any) -> bool:
     """Tells whether the functions that a scheduler was given have no way to remember anything, at any step."""
     given = [value for name, value in vars(scheduler).items() if name != "optimizer"]
@@ -174,7 +184,7 @@ class Schedule:
         self.position, self._latest = 0, Settings()
         with user_code("calling schedule", remedy="It must take the optimizer and return a scheduler."):
             self._scheduler = self.function(self._optimizer)
-            self._step = self._scheduler.step
+            self._step = stepping(self._scheduler)
         self._first_epoch = getattr(self._scheduler, "last_epoch", 0)
         for each in _optimizers_in(self._optimizer):
             each._opt_called = True  # Or PyTorch warns of the order of the calls.

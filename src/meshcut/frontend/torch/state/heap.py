@@ -362,7 +362,9 @@ def _is_atom(value: Any) -> bool:
         return True
     if isinstance(value, enum.Enum):  # A member may have been given attributes, or a value that can change.
         return _is_atom(value.value) and all(name.endswith("_") for name in vars(value))
-    return (type(value) is frozenset or (type(value) is tuple and len(value) > 2)) and all(map(_is_atom, value))
+    return (type(value) is frozenset or (type(value) is tuple and len(value) not in (1, 2))) and all(
+        map(_is_atom, value)
+    )
 
 
 def _same(one: Any, other: Any) -> bool:

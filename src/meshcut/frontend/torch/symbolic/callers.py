@@ -183,18 +183,20 @@ def outcome_without_error() -> bool | None:
     if not (branch.opname.startswith("POP_JUMP") and branch.opname.endswith(("_IF_TRUE", "_IF_FALSE"))):
         return None
     jumps_if = branch.opname.endswith("_IF_TRUE")
-    if _only_raises(following):
+    if _only_raises(code, following[0].offset):
         return jumps_if
-    return not jumps_if if _only_raises(_from(code, branch.argval)) else None
+    return not jumps_if if _only_raises(code, branch.argval) else None
 
 
 def _from(code: list[dis.Instruction], offset: int) -> list[dis.Instruction]:
     return list(dropwhile(lambda each: each.offset < offset, code))
 
 
-def _only_raises(code: list[dis.Instruction]) -> bool:
-    """Tells whether these instructions reach a `raise` with no jump, return or assignment on the way."""
-    for each in code:
+def _only_raises(code: list[dis.Instruction], offset: int) -> bool:
+    """Tells whether the code from an offset on reaches a `raise` with no branch, return or assignment on the way."""
+    for each in _from(code, offset):
+        if each.opname == "JUMP_FORWARD":  # As in `assert 0 <= x <= 1`.
+            return _only_raises(code, each.argval)
         if each.opname == "RAISE_VARARGS":
             return True
         if each.opcode in dis.hasjrel or each.opname.startswith(("RETURN", "YIELD", "STORE_ATTR", "STORE_SUBSCR")):

@@ -8,7 +8,7 @@ from meshcut.errors import BadInput, BrokenRule
 from meshcut.frontend.sources import model_frames
 from meshcut.frontend.torch.symbolic.values import Call
 from meshcut.job.user_code import describe_frames
-from meshcut.project.own_code import installed_path
+from meshcut.project.own_code import installed_path, is_model_file
 
 _FOR_A_LIBRARY = (
     "A library may look only at what all batches have in common, such as the size of their images. Give them one "
@@ -21,23 +21,36 @@ class Crossing(BrokenRule):
     """The host's code and the step share a variable, which they can in the eager loop but not in a run (wall.py)."""
 
 
+class Undecided(BadInput):
+    """Python needs a value that only the step will know. If that is for an `if`, its branches may be selected."""
+
+    site: tuple[str, int] = ("", 0)
+    """The file and the line."""
+
+
 class Untraceable(Exception):
     """A call cannot be traced. The interpreter adds the user's line, and raises BadInput in its place."""
 
-    def __init__(self, reason: str, remedy: str) -> None:
+    def __init__(self, reason: str, remedy: str, may_be_a_test: bool = False) -> None:
         super().__init__(reason)
-        self.reason, self.remedy = reason, remedy
+        self.reason, self.remedy, self.may_be_a_test = reason, remedy, may_be_a_test
 
     def at(self, where: Any) -> BadInput:
         """Returns the error for the call with this JAX traceback."""
-        return BadInput("\n".join([self.reason, *_describe(where), self.remedy]).strip())
+        text = "\n".join([self.reason, *_describe(where), self.remedy]).strip()
+        if not (self.may_be_a_test and model_frames(where)):
+            return BadInput(text)
+        error = Undecided(text)
+        error.site = innermost_file(where), model_frames(where)[-1].line
+        return error
 
 
 class NeedsData(Untraceable):
     """The call could be traced if its operands' elements were known."""
 
     def at(self, where: Any) -> BadInput:
-        return Untraceable(self.reason, _FOR_A_LIBRARY if is_in_library(where) else self.remedy).at(where)
+        remedy = _FOR_A_LIBRARY if is_in_library(where) else self.remedy
+        return Untraceable(self.reason, remedy, self.may_be_a_test).at(where)
 
 
 def lines_of_the_job() -> list[str]:
@@ -59,6 +72,11 @@ def lines_of_first(calls: Iterable[Call]) -> list[str]:
 
 def _describe(where: Any) -> list[str]:
     return describe_frames(traceback.FrameSummary(x.file, x.line, x.function) for x in model_frames(where))
+
+
+def innermost_file(where: Any) -> str:
+    """Returns the file of the last model code in a JAX traceback, as its code names it."""
+    return next((code.co_filename for code in where.raw_frames()[0] if is_model_file(code.co_filename)), "")
 
 
 def is_in_library(where: Any) -> bool:
@@ -87,6 +105,7 @@ def python_reads_data() -> Untraceable:
         "data.",
         "Choose with torch.where or torch.clamp, and use torch's functions in place of math's. The result of .item() "
         "may go into arithmetic and metrics.",
+        may_be_a_test=True,
     )
 
 
@@ -144,6 +163,13 @@ def shares_memory_at_first() -> Untraceable:
     return Untraceable(
         "This uses one of two kept tensors that share memory only after the first step, and the other is written to.",
         "Give each its own memory from the start, with clone().",
+    )
+
+
+def selected_and_written() -> Untraceable:
+    return Untraceable(
+        "This uses a tensor that an `if` has selected, or that it was selected from, and the other was written to.",
+        "Have each branch give a tensor of its own, with clone().",
     )
 
 

@@ -13,11 +13,14 @@ from unittest import mock
 
 import torch
 
+from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.operators.attention import scaled_dot_product_attention
 from meshcut.frontend.torch.state.shared_memory import SharedMemory
+from meshcut.frontend.torch.symbolic import refusals
 from meshcut.frontend.torch.symbolic.callers import outcome_without_error
 from meshcut.frontend.torch.symbolic.dtypes import Array, tensor_of
+from meshcut.frontend.torch.symbolic.masked import Masked
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.subscripts import subscript
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor, is_unknown_scalar
@@ -33,6 +36,12 @@ class Knowledge(Protocol):
     def concrete(self, tensor: torch.Tensor) -> Array: ...
 
     def from_layout(self, tensor: torch.Tensor) -> Array | None: ...
+
+    def later(self, refusal: refusals.Untraceable) -> Callable[[], BadInput]: ...
+
+    def has_count(self, mask: torch.Tensor) -> bool: ...
+
+    def are_equal(self, one: torch.Tensor, other: torch.Tensor) -> bool: ...
 
     def require_unread_text(self) -> None: ...
 
@@ -76,6 +85,11 @@ class Functions(devices.OnCpu):
     def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
         if name == "__get__":
             return function(*args)
+        if Masked in map(type, (*args, *kwargs.values())):
+            with self:
+                return next(x for x in (*args, *kwargs.values()) if type(x) is Masked).call(
+                    function, name, args, kwargs
+                )
         if name in ("item", "tolist", "numpy", "__array__") and isinstance(args[0], TracedTensor):
             return self._to_python(name, *args, **kwargs)
         if name == "__bool__" and args[0].numel() == 1 and not self._knowledge.is_known(args[0]):
@@ -89,6 +103,14 @@ class Functions(devices.OnCpu):
                 return _CONVERSIONS[name](foreseen)
         elif name == "__deepcopy__" and type(args[0]) is torch.Tensor and not args[0].is_meta:
             return args[1].setdefault(id(args[0]), args[0].detach().clone().requires_grad_(args[0].requires_grad))
+        elif name == "__getitem__" and self._has_no_shape(*args):
+            x, mask = args
+            with self:
+                rows, refuse = (
+                    x.flatten(0, mask.ndim - 1),
+                    self._knowledge.later(refusals.shape_depends_on_data("x[mask]")),
+                )
+                return Masked(rows, mask.flatten().clone(), self._knowledge.are_equal, refuse)
         elif name in ("__getitem__", "__setitem__") and isinstance(args[0], torch.Tensor):
             return subscript(function, *args)
         elif name == "one_hot" and (count := args[1] if args[1:] else kwargs.get("num_classes", -1)) > 0:
@@ -125,6 +147,11 @@ class Functions(devices.OnCpu):
                 raise
         args, kwargs = private.map_leaves(self._as_real_sizes, (args, kwargs))
         return function(*args, **kwargs)
+
+    def _has_no_shape(self, x: Any, mask: Any) -> bool:
+        """Tells whether `x[mask]` has a number of rows that only the step will know."""
+        is_mask = isinstance(mask, TracedTensor) and mask.dtype == torch.bool and mask.ndim and mask.numel()
+        return bool(is_mask) and x.shape[: mask.ndim] == mask.shape and not self._knowledge.has_count(mask)
 
     def _as_text(self, placeholder: Callable[..., str], tensor: torch.Tensor, format_spec: str | None) -> str:
         if not self._knowledge.is_known(tensor):

@@ -24,7 +24,7 @@ from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.registry import SHAPE_RULES, entry, translation
 from meshcut.project.own_code import is_users_file
 
-_START_AT_ZERO = ("SGD", "Adam", "AdamW", "Adamax", "Adadelta", "RAdam", "RMSprop")
+_START_AT_ZERO = ("SGD", "Adam", "AdamW", "Adamax", "Adadelta", "RAdam", "RMSprop", "Muon")
 """For these optimizers, a state of zeros is the same as none."""
 
 
@@ -60,7 +60,7 @@ class Scaling:
             result = step()
         finally:
             enclosing.reset(token)
-        as_zeros = _starts_at_zero(optimizer) and not self.is_state_read
+        as_zeros = starts_at_zero(optimizer) and not self.is_state_read
         self.has_zeroed |= as_zeros
         after, written = Snapshot(roots), states.written()
         with states.shown():
@@ -101,7 +101,8 @@ def _select(is_skipped: torch.Tensor, old: Place, new: Place, as_zeros: bool) ->
     return True
 
 
-def _starts_at_zero(optimizer: Any) -> bool:
+def starts_at_zero(optimizer: Any) -> bool:
+    """Tells whether an optimizer takes a state of zeros for none."""
     is_listed = any(type(optimizer) is getattr(torch.optim, name) for name in _START_AT_ZERO)
     return is_listed and not any(group.get("dampening") for group in optimizer.param_groups)
 

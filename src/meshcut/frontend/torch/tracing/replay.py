@@ -29,7 +29,7 @@ from torch.compiler import is_compiling
 from meshcut.errors import BadInput
 from meshcut.frontend.sources import BACKWARD_NAMES, RECOMPUTED_NAMES, model_frames
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.batches.batch_layout import OTHER_LAYOUT, BatchLayout, all_equal
+from meshcut.frontend.torch.batches.batch_layout import FOR_ANY_BATCH, OTHER_LAYOUT, BatchLayout, all_equal
 from meshcut.frontend.torch.operators.random import truncated_normal
 from meshcut.frontend.torch.patching import replaced
 from meshcut.frontend.torch.state.seeds import CudaGenerator, Seeds
@@ -38,6 +38,7 @@ from meshcut.frontend.torch.symbolic import conditionals, kernels, refusals, ten
 from meshcut.frontend.torch.symbolic.callers import is_called_by_autograd, is_compiling_for_caller, is_only_shown
 from meshcut.frontend.torch.symbolic.dtypes import Array, array_of, to_torch
 from meshcut.frontend.torch.symbolic.numbers import Number
+from meshcut.frontend.torch.symbolic.recordings import Numbering
 from meshcut.frontend.torch.symbolic.tensors import Contents, TracedTensor
 from meshcut.frontend.torch.symbolic.values import Origin, Routine, Value
 from meshcut.frontend.torch.symbolic.views import Geometry
@@ -188,13 +189,31 @@ class Replay(Interpreter):
     def from_layout(self, tensor: torch.Tensor) -> Array | None:
         """Returns a tensor's elements if a library may take them to be the same for every batch (batch_layout.py)."""
         with private.without_function_modes():
-            self._locate()
-            if not self.layout or tensor.is_floating_point() or not refusals.is_in_library(self.origin.traceback):
-                return None
-            if (array := self.layout.common(value := super().operand(tensor))) is not None:
+            if (array := self._in_common(tensor)) is not None:
+                value = super().operand(tensor)
                 (holds,) = self.apply(all_equal(value.shape, value.dtype), [value, values.constant(array)])
                 self._record_check(OTHER_LAYOUT, holds)
             return array
+
+    def _in_common(self, tensor: torch.Tensor) -> Array | None:
+        self._locate()
+        where = self.origin.traceback
+        if not self.layout or tensor.is_floating_point() or not refusals.is_in_library(where):
+            return None
+        return None if refusals.innermost_file(where) in FOR_ANY_BATCH else self.layout.common(super().operand(tensor))
+
+    def has_count(self, mask: torch.Tensor) -> bool:
+        """Tells whether Python may know how many elements a mask keeps."""
+        if self.is_known(mask):
+            return True
+        total = mask.count_nonzero()
+        with private.without_function_modes():
+            return self._in_common(total) is not None
+
+    def are_equal(self, one: torch.Tensor, other: torch.Tensor) -> bool:
+        """Tells whether two tensors are the same function of the same inputs."""
+        number = Numbering()
+        return one is other or number(self.value(one)) == number(self.value(other))
 
     def checks(self) -> dict[str, Any]:
         """Returns a JAX boolean for each error that eager PyTorch might raise in this step. It is false if it would."""
@@ -222,6 +241,16 @@ class Replay(Interpreter):
         error = refusal.at(self.origin.traceback or source_info_util.current().traceback)
         self._refusal = self._refusal or error
         return error
+
+    def later(self, refusal: refusals.Untraceable) -> Callable[[], BadInput]:
+        """Returns a function that refuses the current line, for when its result is used."""
+        origin = Origin(source_info_util.current().traceback)
+
+        def refuse() -> BadInput:
+            self.origin = origin
+            return self.refuse(refusal)
+
+        return refuse
 
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if tensors.has_wrapper(types):

@@ -1,0 +1,194 @@
+"""Defines `meshcut.torch.from_trainer`.
+
+`make` calls the trainer's own `train`, and leaves it where the first step would begin. So the model, the optimizer and
+the scheduler are prepared by the trainer. Each step then calls its `training_step`, and reports what it would log.
+"""
+
+import contextlib
+import inspect
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from numbers import Real
+from types import SimpleNamespace
+from typing import Any
+from unittest import mock
+
+import jax
+import torch
+
+from meshcut.data.seeding import seeded
+from meshcut.frontend.torch.batches.batch_layout import FOR_ANY_BATCH
+from meshcut.frontend.torch.job import job
+from meshcut.frontend.torch.state.scalars import as_number
+from meshcut.frontend.torch.symbolic.numbers import Number
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor
+from meshcut.frontend.torch.tracing.device_arguments import with_any_device_map
+from meshcut.frontend.torch.tracing.loading import loading_lazily
+from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.frontend.torch.tracing.session import EAGER
+from meshcut.frontend.torch.trainer.arguments import library_class, refuse_what_is_not_honoured, run_options
+from meshcut.frontend.torch.trainer.batches import TrainingBatches
+from meshcut.frontend.torch.trainer.joining import requiring_count
+from meshcut.frontend.torch.trainer.published import PublishedWeights
+from meshcut.job import Job
+from meshcut.job.evaluation import Evaluation
+from meshcut.job.user_code import user_code
+
+_DATA = ("train_dataset", "eval_dataset", "data_collator")
+_TOKENIZERS = ("processing_class", "_tokenizer")
+
+
+def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
+    """Returns a job that trains as `trainer.train()` does in one process, on any mesh. The trainer stays as it is.
+
+    Args:
+        mesh: The size of each mesh axis.
+        trainer: A `Trainer` of Transformers, or TRL's `SFTTrainer` or `DPOTrainer`. Or else a function that makes one,
+            whose model then takes no memory. Its batch size is that of all the devices together.
+        options: As for `meshcut.torch.job`.
+
+    Raises:
+        BadInput: It names every argument, callback and overridden method that a run would not honour.
+    """
+    create = trainer if callable(trainer) else lambda: trainer
+    given, seed = _without_weights(create) if callable(trainer) else (trainer, torch.initial_seed())
+    known = library_class(given)
+    refuse_what_is_not_honoured(given)
+    FOR_ANY_BATCH.add(inspect.getfile(known))
+    with (
+        user_code("asking the trainer for its data", remedy="Correct this so that trainer.train() runs."),
+        seeded(seed),
+    ):
+        loader = given.get_train_dataloader()
+        batches, sets = TrainingBatches(given, loader), dict(_evaluation_loaders(given))
+    unwalked, published, made, scheduling = _Unwalked(loader), PublishedWeights(), SimpleNamespace(), SimpleNamespace()
+
+    def make() -> tuple[torch.nn.Module, torch.optim.Optimizer]:
+        made.trainer = own = create()
+        model = _prepare(own, unwalked, published)
+        scheduling.scheduler = own.lr_scheduler
+        return model, own.optimizer
+
+    def step(_: Any, optimizer: Any, batch: Any) -> dict[str, Any]:
+        return _take_step(made.trainer, optimizer, batches, batch)
+
+    def evaluate(_: Any, batch: Any) -> dict[str, Any]:
+        with _in_one_chunk():
+            loss, *_ = made.trainer.prediction_step(made.trainer.model, batch, True)
+        logged = {name.removeprefix("eval_"): value for name, value in _logged(made.trainer).items()}
+        return {name: value for name, value in logged.items() if name != "epoch"} | {"loss": loss}
+
+    evaluations = {name: Evaluation(evaluate, each) for name, each in sets.items()} | options.pop("evaluations", {})
+    tokenizer = given.processing_class or getattr(given.data_collator, "tokenizer", None)
+    options = {"tokenizer": tokenizer, "evaluations": evaluations, **options}
+    defaults = run_options(given.args, batches.steps, batches.steps_an_epoch)
+    return job(mesh, make, step, batches.loader, lambda _: scheduling.scheduler, run_options=defaults, **options)
+
+
+def _without_weights(create: Callable[[], Any]) -> tuple[Any, int]:
+    """Returns a trainer that serves only for its arguments and its data, and the seed that its sampler will take."""
+    replay, namespaces = Replay(jax.eval_shape(jax.random.key, 0)), [getattr(create, "__globals__", {})]
+    making = user_code("making the trainer", EAGER)
+    with jax.core.eval_context(), replay, loading_lazily(replay, namespaces), with_any_device_map(), making:
+        return create(), torch.initial_seed()
+
+
+def _evaluation_loaders(trainer: Any) -> Iterator[tuple[str, Any]]:
+    if isinstance(trainer.eval_dataset, dict):
+        yield from ((f"eval_{name}", trainer.get_eval_dataloader(name)) for name in trainer.eval_dataset)
+    elif trainer.eval_dataset is not None:
+        yield "eval", trainer.get_eval_dataloader()
+
+
+class _Unwalked:
+    """Stands for data or a tokenizer. Those take long to walk, and no snapshot looks into this."""
+
+    def __init__(self, thing: Any) -> None:
+        self._thing = thing
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_thing"), name)
+
+    def __len__(self) -> int:
+        return len(self._thing)
+
+    def __getitem__(self, key: Any) -> Any:
+        return self._thing[key]
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return self._thing(*args, **kwargs)
+
+
+class _HasBegun(BaseException):
+    """Leaves `train` before its first step."""
+
+
+def _prepare(trainer: Any, loader: _Unwalked, published: PublishedWeights) -> torch.nn.Module:
+    """Runs all that `train` does before its first step. Returns the model, with any reference or teacher beside it."""
+
+    def begin(*_: Any) -> None:
+        raise _HasBegun
+
+    vars(trainer).update({x: _Unwalked(vars(trainer)[x]) for x in _DATA if vars(trainer).get(x) is not None})
+    trainer.callback_handler.callbacks = []
+    if not trainer.model_init:  # `train` then makes another model, and does so inside this recording.
+        published.take_the_place_of(_models_of(trainer), trainer.optimizer)
+    with contextlib.ExitStack() as stack, contextlib.suppress(_HasBegun):
+        stack.enter_context(mock.patch.dict(vars(trainer.callback_handler), on_train_begin=begin))
+        stack.enter_context(mock.patch.object(trainer, "get_train_dataloader", lambda: loader))
+        stack.enter_context(mock.patch.object(trainer.accelerator, "prepare_optimizer", lambda own, **_: own))
+        trainer.train()
+    for owner in (vars(trainer), vars(trainer.callback_handler)):
+        owner.update({name: _Unwalked(owner[name]) for name in _TOKENIZERS if owner.get(name) is not None})
+    if isinstance(torch.empty(()), TracedTensor):  # A recording would find these counters, and then start again.
+        trainer.state.global_step, trainer.state.epoch = as_number(0), as_number(0.0)
+        vars(trainer).update({name: as_number(0) for name in vars(trainer).keys() & {"_total_train_tokens"}})
+    for module in trainer.model.modules():
+        if "_require_grads_hook" in vars(
+            module
+        ):  # DPO turns checkpointing off and on, which would add a hook each time.
+            module.enable_input_require_grads = lambda: None
+    return _models_of(trainer)
+
+
+def _models_of(trainer: Any) -> torch.nn.Module:
+    modules = {id(x): (name, x) for name, x in reversed(vars(trainer).items()) if isinstance(x, torch.nn.Module)}
+    others = {name: x for name, x in sorted(modules.values()) if x is not trainer.model and [*x.parameters()]}
+    return torch.nn.ModuleDict({"model": trainer.model} | others) if others else trainer.model
+
+
+def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: Any) -> dict[str, Any]:
+    """Does what the trainer's loop does from one step of the optimizer to the next."""
+    model, args, state, parts = trainer.model, trainer.args, trainer.state, batches.parts_of(batch)
+    parts, items = trainer.get_batch_samples(iter(parts), len(parts), args.device)
+    trainer.current_gradient_accumulation_steps = len(parts)
+    with _in_one_chunk(), requiring_count(trainer) if batches.joins_rows else contextlib.nullcontext():
+        loss = sum(trainer.training_step(model, part, items) for part in parts)
+    trainer.current_gradient_accumulation_steps = None
+    gradients = [each.grad for each in model.parameters() if each.grad is not None]
+    norm = torch.nn.utils.get_total_norm(gradients)
+    if args.max_grad_norm and args.max_grad_norm > 0:
+        torch.nn.utils.clip_grads_with_norm_(model.parameters(), args.max_grad_norm, norm)
+    optimizer.step()
+    model.zero_grad()
+    state.global_step += 1
+    epochs, steps = divmod(state.global_step, batches.steps_an_epoch)
+    state.epoch = epochs + steps * batches.accumulated / batches.batches_an_epoch
+    return _logged(trainer) | {"loss": loss, "grad_norm": norm, "learning_rate": optimizer.param_groups[0]["lr"]}
+
+
+def _in_one_chunk() -> contextlib.AbstractContextManager[object]:
+    """TRL's head loops over a few thousand tokens at a time. A mesh needs them side by side."""
+    kernel = sys.modules.get("trl.kernels.chunked_logprob")
+    return (
+        mock.patch.object(kernel, "TOKEN_CHUNK_SIZE", sys.maxsize, create=True) if kernel else contextlib.nullcontext()
+    )
+
+
+def _logged(trainer: Any) -> dict[str, Any]:
+    """Returns the numbers that the trainer has logged since the last call, and those that it would add to a log."""
+    trainer.log({})
+    entries = {name: value for entry in trainer.state.log_history for name, value in entry.items() if name != "step"}
+    trainer.state.log_history.clear()
+    numbers: dict[str, Any] = {name: x for name, x in entries.items() if isinstance(x, Real | Number | torch.Tensor)}
+    return {name: value * 1.0 for name, value in numbers.items()}

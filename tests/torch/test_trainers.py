@@ -1,0 +1,189 @@
+"""A job that is made of a trainer gives what the trainer's own `train` does, or is refused by name."""
+
+import dataclasses
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from functools import partial
+from pathlib import Path
+
+import jax
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+import peft  # noqa: E402
+import transformers as hf  # noqa: E402
+
+import meshcut.torch  # noqa: E402
+from meshcut import BadInput  # noqa: E402
+from tests.torch import trainers  # noqa: E402
+from tests.torch.drawn_exports import offline_in  # noqa: E402
+from tests.torch.eager_loop import initial_state, relative_error, translated  # noqa: E402
+from tests.torch.trainers import classifier, dpo, plain, sft  # noqa: E402
+
+
+@pytest.fixture(autouse=True)
+def published(tmp_path):
+    with offline_in(tmp_path):
+        trainers.publish()
+        yield
+
+
+class Annealing(hf.Trainer):
+    def compute_loss(self, model, inputs, return_outputs=False, num_items_in_batch=None):
+        loss, outputs = super().compute_loss(model, inputs, True, num_items_in_batch)
+        loss = loss + min(self.state.global_step / 3, 1.0) * outputs.logits.square().mean() / len(self.train_dataset)
+        return (loss, outputs) if return_outputs else loss
+
+
+class Curriculum:
+    """It counts its own epochs."""
+
+    epoch = 0
+
+    def __len__(self):
+        return 7
+
+    def __iter__(self):
+        self.epoch += 1
+        return iter(range(self.epoch, self.epoch + 7))
+
+
+class WithCurriculum(hf.Trainer):
+    def _get_train_sampler(self, *_):
+        return Curriculum()
+
+
+def padded_to_the_longest():
+    trainer = plain(kind=WithCurriculum, max_steps=4)
+    trainer.data_collator.padding, trainer.processing_class.padding_side = True, "left"
+    return trainer
+
+
+TRAINERS = {
+    "joined rows": padded_to_the_longest,
+    "subclass": partial(
+        plain, kind=Annealing, rows=9, optim="sgd", lr_scheduler_type="cosine", label_smoothing_factor=0.1
+    ),
+    "classifier": partial(classifier, gradient_accumulation_steps=1, max_steps=-1, num_train_epochs=1.5, seed=3),
+    "sft": sft,
+    "packed": partial(sft, adapter=True, packing=True, rows=40, max_length=32, pad_to_multiple_of=32),
+    "dpo": dpo,
+    "adapted dpo": partial(dpo, adapter=True, loss_type=["sigmoid", "sft"]),
+}
+
+
+@pytest.mark.parametrize("name", TRAINERS)
+def test_a_run_matches_the_trainers_own(name):
+    trainer = TRAINERS[name]()
+    job = meshcut.torch.from_trainer({"data": 1}, trainer)
+    got = translated(job, initial_state(job), job.run_options["steps"])
+    assert not job.model_folder().refusal
+    evaluation = job.evaluations["eval"]
+    whole = evaluation.batches
+    losses = [jax.jit(evaluation.evaluate)(got.tensors, whole.batch(n))["loss"] for n in range(whole.length)]
+    trainer.train()
+    for ours, theirs in zip(got.metrics, trainer.state.log_history[:-1], strict=True):
+        assert ours.keys() == theirs.keys() - {"step"}
+        for metric in ours.keys() - {
+            "entropy",
+            "mean_token_accuracy",
+            "logits/chosen",
+            "logits/rejected",
+            "rewards/accuracies",
+        }:
+            assert ours[metric] == pytest.approx(theirs[metric], rel=1e-3, abs=1e-5), metric
+    prefix = "params/model." if getattr(trainer, "ref_model", None) else "params/"
+    for leaf, tensor in trainer.model.named_parameters():
+        assert relative_error(got.tensors[prefix + leaf], tensor.detach()) < 1e-3, leaf
+    assert np.average(losses, weights=whole.examples) == pytest.approx(trainer.evaluate()["eval_loss"], rel=1e-3)
+
+
+def test_a_function_makes_a_trainer_whose_weights_are_never_in_memory():
+    job, trainer = meshcut.torch.from_trainer({"data": 1}, partial(sft, max_steps=3)), sft(max_steps=3)
+    got = translated(job, initial_state(job), 3)
+    trainer.train()
+    assert relative_error(got.tensors["params/model.norm.weight"], trainer.model.model.norm.weight.detach()) < 1e-4
+
+
+def test_only_the_weights_that_are_as_published_are_read_from_their_files():
+    trainer, read = plain(max_steps=1, gradient_accumulation_steps=1), []
+    trainer.model.model.norm.weight.data[3] = 5
+    job = meshcut.torch.from_trainer({"data": 1}, trainer)
+    state = job.init_reading(jax.random.key(0), lambda path, name, like: read.append(name) or np.zeros(like.shape))
+    assert len(read) == len([*trainer.model.parameters()]) - 1 and state["params/model.norm.weight"][3] == 5
+
+
+def test_a_stream_is_read_in_the_trainers_order():
+    trainer = plain()
+    trainer.train_dataset = trainer.train_dataset.to_iterable_dataset()
+    job = meshcut.torch.from_trainer({"data": 1}, trainer)
+    got = translated(job, initial_state(job), 5)
+    trainer.train()
+    wanted = [each["loss"] for each in trainer.state.log_history[:-1]]
+    assert [each["loss"] for each in got.metrics] == pytest.approx(wanted, rel=1e-3)
+
+
+class Saving(hf.Trainer):
+    def save_model(self, *_):
+        pass
+
+
+def test_all_that_is_not_honoured_is_refused_at_once_by_name():
+    given = {"callbacks": [hf.EarlyStoppingCallback()], "compute_metrics": lambda _: {}}
+    saving = {"save_strategy": "epoch", "eval_strategy": "epoch", "load_best_model_at_end": True}
+    trainer = plain(kind=Saving, given=given, eval_delay=3, lr_scheduler_type="reduce_lr_on_plateau", **saving)
+    with pytest.raises(BadInput) as caught:
+        meshcut.torch.from_trainer({"data": 1}, trainer)
+    assert {line.split(":")[0].strip() for line in str(caught.value).splitlines()[1:]} == {
+        *("eval_delay=3", "load_best_model_at_end=True", "lr_scheduler_type='reduce_lr_on_plateau'"),
+        *("compute_metrics", "the callback EarlyStoppingCallback", "its own save_model()"),
+    }
+
+
+def test_an_argument_of_a_later_release_is_refused_once_it_is_set():
+    later = dataclasses.make_dataclass("Later", [("novel", int, 0)], bases=(hf.TrainingArguments,))
+    later.__module__, trainer = hf.TrainingArguments.__module__, plain()
+    trainer = hf.Trainer(trainer.model, later(**trainers.USUAL), trainer.data_collator, trainer.train_dataset)
+    meshcut.torch.from_trainer({"data": 1}, trainer)
+    trainer.args.novel = 1
+    with pytest.raises(BadInput, match="novel=1"):
+        meshcut.torch.from_trainer({"data": 1}, trainer)
+
+
+def test_anything_else_than_a_trainer_is_refused():
+    with pytest.raises(BadInput, match="Give a Trainer"):
+        meshcut.torch.from_trainer({"data": 1}, "trainer")
+
+
+def commits_in(run):
+    lines = file.read_text().split("\n")[:-1] if (file := Path(run, "events.jsonl")).exists() else []
+    return [each for each in map(json.loads, lines) if each["event"] == "commit" and each["step"]]
+
+
+@pytest.mark.processes
+def test_a_run_keeps_its_digest_through_a_kill_and_a_resume_and_its_export_generates():
+    job, events = trainers.build({"data": 2}, "base"), []
+    with pytest.raises(BadInput, match="schedule ends at step 40"):
+        meshcut.train(job, steps=41, run_dir="whole")
+    whole = meshcut.train(job, steps=40, run_dir="whole", observers=[events.append])
+    assert [each["step"] for each in events if each["event"] == "eval"] == [*range(3, 40, 3), 40]
+    command = [sys.executable, "-m", "meshcut.cli", "train", trainers.__file__, f"--set=base={Path.cwd()}/base"]
+    command += ["--mesh=data=2", "--steps=40", "--run-dir=killed", "--commit-every=4", "--json"]
+    with subprocess.Popen(command, start_new_session=True) as process:
+        while not commits_in("killed"):
+            assert process.poll() is None
+            time.sleep(0.02)
+        os.killpg(process.pid, signal.SIGKILL)
+    assert commits_in("killed")[-1]["step"] < 40
+    subprocess.run(command, check=True)
+    assert commits_in("killed")[-1]["digest"] == whole.digest
+    meshcut.export("killed", "out", huggingface=True)
+    tokenizer, model = hf.AutoTokenizer.from_pretrained("out"), peft.AutoPeftModelForCausalLM.from_pretrained("out")
+    chat = [{"role": "user", "content": "1 2"}]
+    prompt = tokenizer.apply_chat_template(chat, add_generation_prompt=True, return_tensors="pt")
+    assert model.generate(**prompt, min_new_tokens=3, max_new_tokens=3).shape == (1, 8)
