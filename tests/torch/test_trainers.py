@@ -170,7 +170,7 @@ def test_a_run_keeps_its_digest_through_a_kill_and_a_resume_and_its_export_gener
     job, events = trainers.build({"data": 2}, "base"), []
     with pytest.raises(BadInput, match="schedule ends at step 40"):
         meshcut.train(job, steps=41, run_dir="whole")
-    whole = meshcut.train(job, steps=40, run_dir="whole", observers=[events.append])
+    meshcut.train(job, steps=40, run_dir="whole", observers=[events.append])
     assert [each["step"] for each in events if each["event"] == "eval"] == [*range(3, 40, 3), 40]
     command = [sys.executable, "-m", "meshcut.cli", "train", trainers.__file__, f"--set=base={Path.cwd()}/base"]
     command += ["--mesh=data=2", "--steps=40", "--run-dir=killed", "--commit-every=4", "--json"]
@@ -181,7 +181,7 @@ def test_a_run_keeps_its_digest_through_a_kill_and_a_resume_and_its_export_gener
         os.killpg(process.pid, signal.SIGKILL)
     assert commits_in("killed")[-1]["step"] < 40
     subprocess.run(command, check=True)
-    assert commits_in("killed")[-1]["digest"] == whole.digest
+    assert commits_in("killed")[-1]["digest"] == commits_in("whole")[-1]["digest"]
     meshcut.export("killed", "out", huggingface=True)
     tokenizer, model = hf.AutoTokenizer.from_pretrained("out"), peft.AutoPeftModelForCausalLM.from_pretrained("out")
     chat = [{"role": "user", "content": "1 2"}]
