@@ -7,10 +7,10 @@ threads, which join and then exchange a topology of the true size as XLA would. 
 """
 
 import argparse
+import contextlib
 import multiprocessing
 import os
 import socket
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -26,13 +26,14 @@ from meshcut.system.processes import allow_many_files
 KEY = os.urandom(32)
 TOPOLOGY_BYTES = 60
 """What XLA says of one CPU device."""
+KEPT = contextlib.ExitStack()
 WORKERS_PER_PROCESS = 512
 PATIENCE_S = 240
 HEARTBEAT_S = 0.5
 
 
 def take_part(address: Address, rank: int, size: int) -> object:
-    client = join_group(start_relay(address, KEY), rank, size, LOOPBACK, KEY).client
+    client = join_group(start_relay(address, KEY, KEPT), rank, size, LOOPBACK, KEY, KEPT).client
     client.key_value_set_bytes(f"local/{rank}", rank.to_bytes(TOPOLOGY_BYTES))
     if rank == 0:
         parts = (client.blocking_key_value_get_bytes(f"local/{each}", PATIENCE_S * 1000) for each in range(size))
@@ -50,8 +51,9 @@ def host_workers(address: Address, ranks: range, size: int, go, done) -> None:
         time.sleep(PATIENCE_S)
 
 
-def helper_bytes(service: object) -> int:
-    return psutil.Process(service.pid).memory_info().rss if isinstance(service, subprocess.Popen) else 0
+def helper_bytes() -> int:
+    services = (each for each in psutil.Process().children() if "meshcut.backends.jax.coordination" in each.cmdline())
+    return sum(each.memory_info().rss for each in services)
 
 
 def main() -> None:
@@ -70,7 +72,7 @@ def main() -> None:
         os.sched_setaffinity(0, [first_core])
         me, late_s = psutil.Process(), [0.0]
         idle_bytes, began_at, cpu_s = me.memory_info().rss, time.monotonic(), time.process_time()
-        service = start_coordination_service(port, size, KEY)
+        start_coordination_service(port, size, KEY, KEPT)
         peers, windows = [Address()] * 2, tcp.SendWindows(tcp.remote_connections, tcp.Share(), tcp.tune_for_bulk)
         progress, _ = GlooProgress(peers, None), LinkMonitor(LibraryLinks(0, peers), windows, PATIENCE_S, print)
 
@@ -84,14 +86,14 @@ def main() -> None:
         threading.Thread(target=beat, daemon=True).start()
         go.set()
         own = ThreadPoolExecutor(1).submit(take_part, address, 0, size)
-        assert sum(done.get(timeout=PATIENCE_S) for _ in hosts) == size - 1 and own.result() and service
+        assert sum(done.get(timeout=PATIENCE_S) for _ in hosts) == size - 1 and own.result()
         print(
             f"all have met after {time.monotonic() - began_at:.1f} s, {time.process_time() - cpu_s:.1f} s of rank 0's"
         )
         time.sleep(3)
         print(f"rank 0 then uses {me.cpu_percent(10) / 100:.2f} cores", end=", ")
         print(f"{(me.memory_info().rss - idle_bytes) / 1e6:.0f} MB more, and {me.num_fds():,} files")
-        print(f"the service's own process, if it has one, holds {helper_bytes(service) / 1e6:.0f} MB")
+        print(f"the service's own process, if it has one, holds {helper_bytes() / 1e6:.0f} MB")
         print(f"rank 0's latest heartbeat was {max(late_s):.2f} s late", flush=True)
     finally:
         for host in hosts:

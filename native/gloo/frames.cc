@@ -156,6 +156,12 @@ void begin(int socket, const LinkKeys& keys) {
   connections.by_socket[socket] = std::make_shared<Connection>(keys);
 }
 
+void cut() {
+  std::shared_lock lock(connections.mutex);
+  for (const auto& [socket, _] : connections.by_socket) shutdown(socket, SHUT_RDWR);
+  is_damaged = false;
+}
+
 bool found_damage() { return is_damaged; }
 
 uint64_t payload_bytes() { return sent_payload_bytes; }

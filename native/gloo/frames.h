@@ -20,4 +20,7 @@ bool found_damage();
 // Returns the size of all the messages that Gloo has begun to send, without its headers or ours.
 uint64_t payload_bytes();
 
+// Shuts every connection down, which ends any collective with an error, and forgets the damage.
+void cut();
+
 }  // namespace meshcut::frames

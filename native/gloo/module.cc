@@ -22,6 +22,7 @@
 #include <atomic>
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
 #include "../common/checksum_binding.h"
 #include "../common/imports.h"
@@ -32,7 +33,7 @@ namespace nb = nanobind;
 
 namespace {
 
-// A process joins one group, and stays in it for life.
+// A process is in one group at a time.
 nb::handle dial;
 int admitted = -1;
 std::atomic<int> gloo_listener = -1, port = -1;
@@ -54,6 +55,7 @@ int guarded_listen(int socket, int backlog) {
   if (port >= 0) return fail(EACCES);
   if ((port = fcntl(socket, F_DUPFD_CLOEXEC, 0)) < 0 || dup2(admitted, socket) < 0) return -1;
   gloo_listener = socket;
+  close(std::exchange(admitted, -1));  // So the other end learns when Gloo is gone.
   return 0;
 }
 
@@ -109,7 +111,8 @@ int guarded_connect(int socket, const sockaddr* address, socklen_t size) {
 NB_MODULE(_gloo, module) {
   module.def("guard", [](const char* library, int admitted_socket, nb::callable dial_function) {
     admitted = admitted_socket;
-    dial = dial_function.release();
+    gloo_listener = port = -1;
+    std::exchange(dial, dial_function.release()).dec_ref();
     meshcut::redirect_import(library, "getsockname", reinterpret_cast<void*>(guarded_getsockname));
     meshcut::redirect_import(library, "accept", reinterpret_cast<void*>(guarded_accept));
     meshcut::redirect_import(library, "listen", reinterpret_cast<void*>(guarded_listen));
@@ -118,6 +121,7 @@ NB_MODULE(_gloo, module) {
   module.def("port", [] { return port.load(); });
   module.def("set_hash_functions", meshcut::set_hash_functions);
   module.def("frame_connections", meshcut::frames::install);
+  module.def("cut", meshcut::frames::cut);
   module.def("found_damage", meshcut::frames::found_damage);
   module.def("payload_bytes", meshcut::frames::payload_bytes);
   module.def("watch_waits", meshcut::waits::install);

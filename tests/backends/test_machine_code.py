@@ -1,5 +1,6 @@
 """How workers share machine code, through a real coordination service. Each worker is a thread with a fake compiler."""
 
+import contextlib
 import threading
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -36,7 +37,7 @@ class Cluster:
 
         def work(rank):
             kind, self.here.cache = machines[rank // SLOTS].split()[0], self.caches[machines[rank // SLOTS]]
-            group = join_group(address, rank, size, "", b"")
+            group = join_group(address, rank, size, "", b"", contextlib.ExitStack())
             watched = Mock(wraps=group.client)
             member = Member(group._replace(client=watched), rank % SLOTS)
             loaded = load_modules(MODULES, self.client(kind, compiled), member)

@@ -9,14 +9,15 @@ import pytest
 from tests.runtime.commands import eventually, is_gone
 
 RANK_0 = """
-import os, socket, sys
+import contextlib, os, socket, sys
 from concurrent.futures import ThreadPoolExecutor
 from meshcut.backends.jax import coordination as c
 from meshcut.rpc import Address
 
 size, key, port = c.MOST_SERVED_IN_WORKER + 1, os.urandom(32), socket.create_server(("127.0.0.1", 0))
-service = c.start_coordination_service(port, size, key)
-join = lambda rank: c.join_group(c.start_relay(Address(*port.getsockname()), key), rank, size, "127.0.0.1", key)
+c.start_coordination_service(port, size, key, kept := contextlib.ExitStack())
+relay = lambda: c.start_relay(Address(*port.getsockname()), key, kept)
+join = lambda rank: c.join_group(relay(), rank, size, "127.0.0.1", key, kept)
 groups = list(ThreadPoolExecutor(size).map(join, range(size)))
 groups[0].client.key_value_set("word", "met")
 print(groups[-1].client.blocking_key_value_get("word", 60_000), flush=True)

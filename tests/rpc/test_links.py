@@ -251,6 +251,13 @@ def test_the_jax_engine_watches_the_link_between_machines_that_could_each_hold_t
     with socket.create_server(("127.0.0.2", 0)) as peer:
         make_deaf(peer)
         cuts = queue.SimpleQueue()
-        monitor = watch_links(setup, Target(), 0, [Address("127.0.0.1", 1), Address(*peer.getsockname())], cuts.put)
+        monitor = watch_links(
+            setup,
+            Target(),
+            0,
+            [Address("127.0.0.1", 1), Address(*peer.getsockname())],
+            cuts.put,
+            contextlib.ExitStack(),
+        )
         assert cuts.get(timeout=10).peer == 1
         monitor.stop()

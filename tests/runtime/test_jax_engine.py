@@ -20,6 +20,7 @@ from meshcut.system.threads import thread_states
 from tests.runtime.commands import RANKS, eventually, is_gone, train
 from tests.runtime.test_cluster import Lab, ranks_on
 from tests.runtime.test_faults import PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_THREADS, strike
+from tests.runtime.test_pool_aborts import in_workers  # noqa: F401
 from tests.support.needs import needs_namespaces
 
 pytestmark = pytest.mark.processes
@@ -62,6 +63,26 @@ def test_losing_a_worker_and_then_the_one_that_hosts_jaxs_service(tmp_path, slow
         hurry.touch()
         assert run.result()["state_digest"] == on_jax["state_digest"]
         assert len(run.events("resume")) == 2
+
+
+def test_workers_outlive_aborts_without_gaining_threads_or_files(tmp_path, slowly, hurry, on_jax, in_workers):  # noqa: F811
+    in_workers(  # On a busy machine a worker may be replaced for being slow, which is not what this is about.
+        "import meshcut.backends.jax.device as d, meshcut.runtime.worker.agent_link as a\n"
+        "d.LEAVE_WITHIN_S = a.RESTART_GRACE_S = 60"
+    )
+    with train(tmp_path / "run", *JAX, *slowly) as run:
+        run.await_event("commit")
+        survivors, held = [psutil.Process(run.pid("worker_started", rank=rank)) for rank in (0, 1)], []
+        for rank in (2, 3, 2, 3, 2):
+            run.await_recovery(strike(run.pid("worker_started", rank=rank), signal.SIGKILL))
+            run.await_event("commit", time.time())
+            held.append(np.array([(each.num_threads(), each.num_fds()) for each in survivors]))
+        assert (np.minimum(*held[-2:]) <= np.maximum(*held[:2]) + 2).all(), held
+        hurry.touch()
+        assert run.result()["state_digest"] == on_jax["state_digest"]
+        assert {event["pid"] for event in run.events("worker_started") if event["rank"] < 2} == {
+            each.pid for each in survivors
+        }
 
 
 def test_a_short_pause_only_delays_and_a_lost_coordinator_or_agent_is_replaced(tmp_path, slowly, hurry, on_jax):

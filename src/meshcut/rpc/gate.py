@@ -58,11 +58,13 @@ def queue_callers(bound: socket.socket) -> None:
     bound.listen(socket.SOMAXCONN)
 
 
-def start_gate(bound: socket.socket, key: bytes, admit: Admit) -> None:
-    """Listens on a bound socket for as long as the process lives, and awaits `admit` with each proven connection."""
+def start_gate(bound: socket.socket, key: bytes, admit: Admit) -> Callable[[], None]:
+    """Listens on a bound socket, and awaits `admit` with each proven connection.
+
+    It returns a function that ends the gate and all those calls, and leaves the socket open.
+    """
     queue_callers(bound)
-    gate = _Gate(bound, key, admit)
-    start_helper("gate", gate.loop.run_forever)
+    return _Gate(bound, key, admit).close
 
 
 def pass_gate(address: Address, key: bytes) -> Proven:
@@ -91,6 +93,19 @@ class _Gate:
         self._challenges: dict[socket.socket, bytes] = {}
         self._admitted: set[asyncio.Task[None]] = set()
         self.loop.add_reader(listener, self._accept)
+        self._thread = start_helper("gate", self.loop.run_forever)
+
+    def close(self) -> None:
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        self._thread.join()
+        self.loop.remove_reader(self._listener)
+        while self._challenges:
+            self._drop_oldest()
+        for task in self._admitted:
+            task.cancel()
+        if self._admitted:
+            self.loop.run_until_complete(asyncio.wait(self._admitted))
+        self.loop.close()
 
     def _accept(self) -> None:
         try:

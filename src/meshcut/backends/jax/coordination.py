@@ -47,18 +47,19 @@ def relayed_bytes() -> int:
     return _relayed_bytes
 
 
-def start_coordination_service(port: socket.socket, size: int, key: bytes) -> Any:
-    """Starts the service that `jax.distributed.initialize` would start on rank 0. It runs while the result is kept."""
+def start_coordination_service(port: socket.socket, size: int, key: bytes, cleanup: contextlib.ExitStack) -> None:
+    """Starts the service that `jax.distributed.initialize` would start on rank 0. `cleanup` ends it."""
     if size <= MOST_SERVED_IN_WORKER:
-        return _serve(port, size, key)
+        return _serve(port, size, key, cleanup)
     command = [sys.executable, "-P", "-m", __name__, str(port.fileno()), str(size)]
     child = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, pass_fds=[port.fileno()])
     assert child.stdin
     child.stdin.write(key.hex().encode() + b"\n")
-    return child
+    cleanup.enter_context(child)
+    cleanup.callback(child.kill)
 
 
-def _serve(port: socket.socket, size: int, key: bytes) -> Any:
+def _serve(port: socket.socket, size: int, key: bytes, cleanup: contextlib.ExitStack) -> None:
     """Starts the service in this process.
 
     After the wall clock jumps back, the service finds every heartbeat overdue, whatever the timeout. Only because the
@@ -67,16 +68,17 @@ def _serve(port: socket.socket, size: int, key: bytes) -> Any:
     service, place = _bind_privately(
         lambda path: jaxlib_core.get_distributed_runtime_service(
             f"unix:{path}", size, heartbeat_timeout=NEVER_S, recoverable=True
-        )
+        ),
+        cleanup,
     )
+    cleanup.callback(service.shutdown)
 
     async def forward(far: socket.socket) -> None:
         with contextlib.suppress(OSError), far, socket.socket(socket.AF_UNIX) as near:
             near.connect(place)
             await _forward(near, far)
 
-    start_gate(port, key, forward)
-    return service
+    cleanup.callback(start_gate(port, key, forward))
 
 
 class Group(NamedTuple):
@@ -89,21 +91,25 @@ class Group(NamedTuple):
     own_host: str
     key: bytes
     """What the workers of this generation prove to each other."""
+    cleanup: contextlib.ExitStack
+    """Is closed once the worker has dropped its clients."""
 
 
-def join_group(service_address: str, rank: int, size: int, own_host: str, key: bytes) -> Group:
-    """Returns when every rank has joined. A process can join only once, because JAX cannot leave a broken group."""
+def join_group(
+    service_address: str, rank: int, size: int, own_host: str, key: bytes, cleanup: contextlib.ExitStack
+) -> Group:
+    """Returns when every rank has joined."""
     client = jaxlib_core.get_distributed_runtime_client(
         service_address, rank, init_timeout=NEVER_S, heartbeat_timeout=NEVER_S, shutdown_on_destruction=False
     )
     client.connect()
-    return Group(client, rank, size, own_host, key)
+    return Group(client, rank, size, own_host, key, cleanup)
 
 
-def start_relay(service: Address, key: bytes) -> str:
+def start_relay(service: Address, key: bytes, cleanup: contextlib.ExitStack) -> str:
     """Returns a private address that leads to `service`, and that falls silent if the service goes away."""
-    listener = socket.socket(socket.AF_UNIX)
-    _, place = _bind_privately(listener.bind)
+    listener = cleanup.enter_context(socket.socket(socket.AF_UNIX))
+    _, place = _bind_privately(listener.bind, cleanup)
     listener.listen()
 
     def relay() -> None:
@@ -111,21 +117,28 @@ def start_relay(service: Address, key: bytes) -> str:
         with _connect_when_up(service, key) as far:
             asyncio.run(_forward(near, far))
         near.setblocking(True)
-        while near.recv(1 << 16):
-            pass
+        with near, contextlib.suppress(OSError):
+            while near.recv(1 << 16):
+                pass
 
     start_helper("relay", relay)
     return f"unix:{place}"
 
 
-def _bind_privately(bind: Callable[[str], T]) -> tuple[T, str]:
+def _bind_privately(bind: Callable[[str], T], cleanup: contextlib.ExitStack) -> tuple[T, str]:
     """Calls `bind` with a path for a Unix socket, and also returns one by which only this process can reach it.
 
     The file is deleted at once, and a descriptor stands for it. Such a path is also short, whatever TMPDIR is.
     """
     with tempfile.TemporaryDirectory(prefix="meshcut-", ignore_cleanup_errors=True) as folder:
-        path = f"/proc/self/fd/{os.open(folder, os.O_PATH)}/socket"
-        return bind(path), f"/proc/self/fd/{os.open(path, os.O_PATH)}"
+        path = f"{_held(folder, cleanup)}/socket"
+        return bind(path), _held(path, cleanup)
+
+
+def _held(path: str, cleanup: contextlib.ExitStack) -> str:
+    descriptor = os.open(path, os.O_PATH)
+    cleanup.callback(os.close, descriptor)
+    return f"/proc/self/fd/{descriptor}"
 
 
 def _connect_when_up(service: Address, key: bytes) -> socket.socket:
@@ -156,6 +169,7 @@ async def _forward(one: socket.socket, other: socket.socket) -> None:
 
 
 if __name__ == "__main__":
-    _service = _serve(socket.socket(fileno=int(sys.argv[1])), int(sys.argv[2]), bytes.fromhex(sys.stdin.readline()))
+    _kept, _key = contextlib.ExitStack(), bytes.fromhex(sys.stdin.readline())
+    _serve(socket.socket(fileno=int(sys.argv[1])), int(sys.argv[2]), _key, _kept)
     sys.stdin.read()  # This returns when the worker has ended.
     os._exit(0)

@@ -1,9 +1,12 @@
 """The XLA backend's implementation of `Device`.
 
-A collective on Gloo or NCCL cannot be interrupted. So calls run on a separate thread, which the worker abandons when
-the step is aborted. The worker then reports the abort, and its agent replaces the process.
+XLA cannot interrupt a collective on Gloo or NCCL. So calls run on a separate thread, which the worker abandons when the
+step is aborted. Once it has reported that, a CPU worker shuts Gloo's sockets down, which ends the call, and makes new
+clients in the next generation. An accelerator's worker is replaced.
 """
 
+import contextlib
+import gc
 import hmac
 import itertools
 import math
@@ -13,14 +16,14 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import NamedTuple, TypeVar
 
 import jax
 import numpy as np
 from msgspec.structs import replace
 
-from meshcut import _gloo, _progress
+from meshcut import _gloo, _kernels, _progress
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import (
     Block,
@@ -50,6 +53,8 @@ T = TypeVar("T")
 
 CONNECT_TIMEOUT_S = 120.0
 COMPILE_TIMEOUT_S = 1800.0
+LEAVE_WITHIN_S = 1.0
+"""A worker whose aborted call takes longer to end, in a loop of XLA's own or a blocked thread, is replaced."""
 DIAGNOSIS_WAIT_S = 1.0
 """How long a worker whose collective failed waits to hear from its agent, which may know which rank is at fault."""
 DAMAGED = "a message between workers was damaged on the way: its checksum does not match"
@@ -77,7 +82,7 @@ class _Call(NamedTuple):
 
 
 class XlaDevice:
-    """Runs executables on `jax.distributed`. It connects once, and cannot be used again after an abort."""
+    """Runs executables on `jax.distributed`. Each generation has its own group, client and loaded code."""
 
     survives_abort = False
     connect_may_block = True
@@ -90,6 +95,9 @@ class XlaDevice:
         self._thread = ThreadPoolExecutor(1, "jax")
         self._changed = threading.Condition()
         self._halted: str | None = None
+        self._generation = self._halted_through = -1
+        self._cleanup = contextlib.ExitStack()
+        self._client: object = None
         self._fault: DeviceFault | None = None
         self._progress_counter = 0
         self._monitors: _Monitors | None = None
@@ -106,26 +114,57 @@ class XlaDevice:
         self._driver.check(self._setup.slots or 1)
 
     def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
+        with self._changed:
+            self._fault, self._generation = None, generation
+            self._halted = self._halted if generation <= self._halted_through else None
+        cleanup = self._cleanup
         addresses = [Address.parse(endpoint.decode()) for endpoint in endpoints]
         service, calling_thread = addresses[0], self._thread.submit(threading.get_native_id).result()
         self._rank, self._sampled_at = rank, time.monotonic()
         try:
             host, module = GlooProgress(addresses, calling_thread), GlooProgress(addresses, None)
-            links = watch_links(self._setup, self._bundle.target, rank, addresses, self._report_cut)
+            links = watch_links(self._setup, self._bundle.target, rank, addresses, self._report_cut, cleanup)
         except socket.gaierror as error:
             self._fault = DeviceFault(FaultKind.LINK, f"worker {rank} cannot look up the workers' names: {error}", rank)
             raise
         self._monitors = _Monitors(links, PausedThreads(), host, module, LongOperations(self._driver.is_at_work))
         key = hmac.digest(self._setup.secret, f"{run} {generation}".encode(), "sha256")
         if rank == 0:
-            self._service = start_coordination_service(self._port, len(endpoints), key)
+            start_coordination_service(self._port, len(endpoints), key, cleanup)
         else:
-            listen_for_probes(self._port)
-        membership = (start_relay(service, key), rank, len(endpoints), self._setup.advertised_host, key)
+            cleanup.callback(listen_for_probes(self._port))
+        membership = (
+            start_relay(service, key, cleanup),
+            rank,
+            len(endpoints),
+            self._setup.advertised_host,
+            key,
+            cleanup,
+        )
         client = self._run("connect", lambda: self._driver.open(join_group(*membership), slot), CONNECT_TIMEOUT_S)
         self._run("greet", lambda: greet(self._bundle, self._driver_for, client), CONNECT_TIMEOUT_S)
         self._runner = Runner(self._bundle, self._run("load", lambda: self._driver.load(client), COMPILE_TIMEOUT_S))
         self._client = client
+
+    def leave(self) -> bool:
+        """Nothing interrupts the making of a group, or NCCL. And a thread that is paused may outlive its client."""
+        monitors, self._monitors = self._monitors, None
+        if not (monitors and self._client) or self._bundle.target.accelerator or monitors.threads.sample(math.inf):
+            return False
+        if self._fault and self._fault.kind is FaultKind.HANG:
+            return False
+        _kernels.set_halted(True)
+        _gloo.cut()
+        closing = self._thread.submit(self._close)
+        return bool(wait([closing], LEAVE_WITHIN_S).done) and closing.exception() is None
+
+    def _close(self) -> None:
+        """Ends the generation's clients and all that serves them, on XLA's calling thread once that is free."""
+        _kernels.set_halted(False)
+        del self._runner
+        self._client, self._called = None, set()
+        gc.collect()  # The tracebacks of the abort refer to arrays, which keep their client alive.
+        self._cleanup.close()
 
     def add(self, bundle: Bundle, name: str) -> None:
         self._driver_for(bundle).check(self._setup.slots or 1)
@@ -193,19 +232,20 @@ class XlaDevice:
 
     def halt(self, generation: int, reason: str) -> None:
         with self._changed:
-            self._halted = reason
+            self._halted, self._halted_through = reason, generation
             self._changed.notify_all()
 
     def fault(self, generation: int) -> DeviceFault | None:
-        return self._fault
+        return self._fault if generation == self._generation else None
 
     def sample_waits(self, generation: int) -> Waits:
-        if self._monitors is None:
+        monitors = self._monitors
+        if monitors is None:
             return Waits()
         now = time.monotonic()
         elapsed_s, self._sampled_at = now - self._sampled_at, now
         # A pause of the whole process is left out of a thread's, because the agent judges that one.
-        if self._monitors.threads.sample(min(elapsed_s, 2 * self._setup.heartbeat_s)) > self._setup.silence_s:
+        if monitors.threads.sample(min(elapsed_s, 2 * self._setup.heartbeat_s)) > self._setup.silence_s:
             self._fault = DeviceFault(
                 FaultKind.HANG, f"a thread of worker {self._rank} is paused or blocked", self._rank
             )
@@ -213,13 +253,13 @@ class XlaDevice:
             self._fault = self._fault or DeviceFault(FaultKind.LINK, DAMAGED)
         status = Status.latest()
         waits = Waits(
-            stuck_s=self._follow_call(self._monitors, elapsed_s),
-            thread_silence_s=now - self._monitors.threads.all_ran_at,
-            sending_s=self._monitors.links.sending_s,
+            stuck_s=self._follow_call(monitors, elapsed_s),
+            thread_silence_s=now - monitors.threads.all_ran_at,
+            sending_s=monitors.links.sending_s,
             may_overrun=status.may_be_in_long_operation,
-            traffic=self._monitors.links.traffic,
+            traffic=monitors.links.traffic,
         )
-        silence = self._monitors.links.longest_silence()
+        silence = monitors.links.longest_silence()
         return waits._replace(link_silence_s=silence.seconds, silent_peer=silence.peer) if silence else waits
 
     def progress_counter(self) -> int:
@@ -293,7 +333,12 @@ class XlaDevice:
 
 
 def watch_links(
-    setup: DeviceSetup, target: Target, rank: int, addresses: Sequence[Address], on_cut: Callable[[Silence], None]
+    setup: DeviceSetup,
+    target: Target,
+    rank: int,
+    addresses: Sequence[Address],
+    on_cut: Callable[[Silence], None],
+    cleanup: contextlib.ExitStack,
 ) -> LinkMonitor:
     """Starts the monitor of a worker's links. It has none to watch only if the whole mesh is on this machine."""
     hosts = [address.host for address in addresses]
@@ -301,8 +346,10 @@ def watch_links(
     # Gloo's packets cannot be made smaller, so resending them as soon as the native engine does would flood a link.
     windows = SendWindows(remote_connections, share, tune_for_bulk)
     is_one_machine = len(addresses) <= setup.slots and len(set(hosts)) == 1
-    links = () if is_one_machine else LibraryLinks(rank, addresses)
-    return LinkMonitor(links, windows, setup.link_silence_s, on_cut)
+    links = () if is_one_machine else cleanup.enter_context(contextlib.closing(LibraryLinks(rank, addresses)))
+    monitor = LinkMonitor(links, windows, setup.link_silence_s, on_cut)
+    cleanup.callback(monitor.stop)
+    return monitor
 
 
 def is_communication_failure(error: BaseException) -> bool:

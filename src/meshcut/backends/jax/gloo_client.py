@@ -33,7 +33,8 @@ class GlooClient(CpuClient):
 
     def __init__(self, group: Group) -> None:
         # XLA reads its flags once, when the process makes its first client.
-        os.environ["XLA_FLAGS"] = f"{os.environ.get('XLA_FLAGS', '')} --xla_cpu_collective_timeout_seconds={NEVER_S}"
+        flags, timeout = os.environ.get("XLA_FLAGS", ""), f" --xla_cpu_collective_timeout_seconds={NEVER_S}"
+        os.environ["XLA_FLAGS"] = flags.removesuffix(timeout) + timeout
         gloo = _guarded_collectives(group)
         # Linux refuses the longer names of XLA's pools, such as the one that loads code. Those inherit this name.
         with thread_named(XLA_THREAD_PREFIX):
@@ -73,7 +74,10 @@ def _guarded_collectives(group: Group) -> Any:
 
     if _gloo.port() >= 0:
         port = socket.socket(fileno=_gloo.port())
-        start_gate(port, _key_of(port.getsockname(), group.key), hand_over)
+        group.cleanup.enter_context(port)
+        group.cleanup.enter_context(to_gloo)
+        group.cleanup.callback(start_gate(port, _key_of(port.getsockname(), group.key), hand_over))
+        group.cleanup.callback(to_gloo.recv, 1)  # This returns once Gloo is gone, and so uses no array any more.
     elif not trusts_network():
         raise BadInput(
             "With this jaxlib, Gloo's port would obey any user who can reach it. Use a release of JAX that Meshcut "

@@ -114,6 +114,9 @@ class CpuDevice:
     def drop(self, names: Collection[str]) -> None:
         self._runner.functions.drop(names)
 
+    def leave(self) -> bool:
+        return True
+
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         return self._runner.call(function, blocks)
 

@@ -48,10 +48,10 @@ T = TypeVar("T")
 BACKLOG_BYTES = 16 << 10
 """An unsent message that is larger than this holds up the next step."""
 RESTART_GRACE_S = 2.0
-"""If the device cannot survive an abort, the compute thread has this long to add its diagnosis and ask for a restart.
+"""If the device may not survive an abort, the compute thread has this long to add its diagnosis and to leave.
 
-After that the control thread asks. The agent would never find the compute thread hung, because the threads of the
-device's libraries go on using processor time.
+After that the control thread asks for a restart. The agent would never find the compute thread hung, because the
+threads of the device's libraries go on using processor time.
 """
 
 
@@ -137,6 +137,11 @@ class AgentLink:
     def has_backlog(self) -> bool:
         """Whether a large message is still unsent. The next step waits for it, so that such messages never pile up."""
         return any(len(frame.obj) > BACKLOG_BYTES for frame in self._unsent)  # type: ignore[arg-type]
+
+    def stay(self) -> bool:
+        """Keeps the control thread from asking for a restart, and returns False if it may have done so already."""
+        restart_at, self._restart_at = self._restart_at, math.inf
+        return time.monotonic() < restart_at
 
     # For any thread.
 

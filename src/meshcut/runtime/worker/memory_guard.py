@@ -7,6 +7,7 @@ in small pieces or from other libraries. And RLIMIT_DATA stops those before they
 
 import math
 import os
+import sys
 import threading
 from collections.abc import Callable
 from typing import NoReturn
@@ -22,6 +23,8 @@ from meshcut.system import processes
 
 BACKSTOP_SLACK_BYTES = 256 << 20
 """The kernel's limit on a worker's memory is this much looser, because it counts reserves that are never touched."""
+RELOAD_MARGIN_BYTES = 8 << 20
+"""Each new client leaves a worker about half a megabyte larger."""
 _ALLOCATION_FAILURES = ("RESOURCE_EXHAUSTED", "std::bad_alloc")
 """XLA's errors say one of these if it could not allocate."""
 
@@ -39,18 +42,34 @@ class MemoryGuard:
 
     def __init__(self, bundle: Bundle, on_refusal: Callable[[Fault], None]) -> None:
         self._bundle, self._on_refusal = bundle, on_refusal
-        self._has_started = self._is_watching = False
+        self._has_started = self._is_watching = self._has_limits = False
         self._backstop_bytes = math.inf
 
     def start(self) -> None:
         """Begins to watch, unless it has. Call it once the code is loaded and the threads of connecting exist."""
         bundle, self._has_started = self._bundle, True
-        if self._is_watching or not bundle.loaded_process_bytes or _is_a_guess(bundle):
+        if self._has_limits or not bundle.loaded_process_bytes or _is_a_guess(bundle):
             return
-        self._check_idle_memory()
+        if not self._is_watching:
+            self._check_idle_memory()
         growth_bytes = max(bundle.peak_bytes * 5 // 4 + BACKSTOP_SLACK_BYTES, self._room_bytes() * 5 // 4)
         self._set_limits(processes.memory_bytes("VmData") + growth_bytes)
-        self._is_watching = True
+        self._is_watching = self._has_limits = True
+
+    def allow_reload(self) -> bool:
+        """Returns whether the bound has room for loading the code again, now that the worker has a snapshot too.
+
+        If so, the kernel's limit is lifted until the next `start`, since it would count the new threads' stacks.
+        """
+        bundle, functions = self._bundle, self._bundle.functions.values()
+        constants_bytes = bundle.loaded_process_bytes - (bundle.process_bytes - bundle.peak_bytes)
+        code_bytes = sum(each.loaded_bytes for each in functions) + max(each.loading_bytes for each in functions)
+        loading_bytes = processes.memory_bytes("VmRSS") + max(constants_bytes, 0) + code_bytes
+        if max(loading_bytes, processes.memory_bytes("VmHWM")) + RELOAD_MARGIN_BYTES > bundle.process_bytes:
+            return False
+        self._has_limits = False
+        processes.limit_data_segment(sys.maxsize)
+        return True
 
     def widen(self, bundle: Bundle) -> None:
         """Takes the bounds of the bundle with some additions. They never shrink, as the high-water mark does not."""

@@ -58,9 +58,15 @@ class Participant:
                 self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
             self._state = []
             self._functions.reset()
-            if not self._device.survives_abort:
+            if not self._may_stay():
                 self._agent_link.tell(m.NeedsRestart())
                 self._agent_link.wait(lambda: None)  # This never returns.
+
+    def _may_stay(self) -> bool:
+        """Leaves an aborted generation, and returns whether this process can take part in the next."""
+        if self._device.survives_abort:
+            return True
+        return self._device.leave() and self._memory.allow_reload() and self._agent_link.stay()
 
     def _run_generation(self, generation: int, join: m.Join) -> None:
         """Works until the generation is aborted, which raises GenerationOver or the device's own error."""
