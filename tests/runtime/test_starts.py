@@ -112,7 +112,7 @@ def test_a_machine_gets_only_its_ranks_checksums_unless_a_commit_is_of_another_m
     ("count", "name_bytes", "dials"), [(3, 10, 0), (MOST_BRIEF_COMMITS + 1, 10, 1), (3, 200_000, 1)]
 )
 def test_the_kept_commits_come_on_the_control_connection_unless_they_are_long(count, name_bytes, dials):
-    written = Placement((Machine("m" * name_bytes, rpc.Address(), (0,)),))
+    written = Placement((Machine(os.urandom(name_bytes).hex(), rpc.Address(), (0,)),))
     kept, secret, requests = (
         [(Commit.of(Save(1, step), [step]), written) for step in range(count)],
         rpc.Secret.generate(),

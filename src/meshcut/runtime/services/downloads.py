@@ -39,7 +39,7 @@ from meshcut.runtime.services.event_loop import give_way
 
 COMMITS_DELAY_S = 0.012
 """A large mesh asks for the kept commits up to this much later for each machine. Only its next commit needs them."""
-MOST_BRIEF_COMMITS, MOST_BRIEF_BYTES = 64, 128 << 10
+MOST_BRIEF_COMMITS, MOST_BRIEF_BYTES = 64, 64 << 10
 """A control connection carries this much of them, which is no more than the start of a large mesh."""
 PROGRAM_PART_BYTES = 1 << 16
 FETCH_TIMEOUT_S = 20.0
@@ -106,6 +106,8 @@ class KeptCommits(Message, frozen=True):
 
     serial: int
     parts: list[KeptCommit]
+    placements: bytes = b""
+    """Each part's `written`, compressed. On a large mesh they are nearly all of the answer."""
 
 
 class CommitsAsker:
@@ -125,7 +127,8 @@ class CommitsAsker:
     def hear(self, message: KeptCommits) -> None:
         """Takes an answer."""
         if answer := self._answers.pop(message.serial, None):
-            answer.set_result(message.parts)
+            placed = zip(message.parts, _unpack_placements(message.placements), strict=True)
+            answer.set_result([replace(part, written=written) for part, written in placed])
 
     async def fetch(self, index: int, request: FetchCommits = FetchCommits(), machines: int = 1) -> list[KeptCommit]:
         """Asks a coordinator for the kept commits, newest first. It raises ChannelClosed or TimeoutError on failure.
@@ -178,7 +181,7 @@ class Downloads:
         self._replanned: tuple[bytes, str, asyncio.Future[bytes]] | None = None
         """A program, the name of another plan, and the program with that plan."""
         self._turns = Turns()
-        self._kept: dict[Identity | None, asyncio.Future[list[KeptCommit]]] = {}
+        self._kept: dict[Identity | None, asyncio.Future[tuple[list[KeptCommit], bytes]]] = {}
 
     async def follow(self, policy: Policy | None) -> str | None:
         """Makes the program follow the log's policy, of which it holds two choices. Returns its id if that changes."""
@@ -215,29 +218,37 @@ class Downloads:
         if kept.exception():
             channel.close()  # The agent asks again.
         else:
-            await _send_all(channel, (narrow(part, request) for part in kept.result()))
+            await _send_all(channel, (narrow(part, request) for part in kept.result()[0]))
 
     async def answer(self, channel: rpc.Channel, question: AskCommits, as_of: Identity | None) -> None:
         """Sends the kept commits on a control connection, if they are few."""
         await asyncio.wait([kept := self._kept_commits(as_of)])
         await self._turns.wait()
-        is_brief = not kept.exception() and len(kept.result()) <= MOST_BRIEF_COMMITS
-        parts = [narrow(part, question.request) for part in kept.result()] if is_brief else []
-        encoded = msgspec.msgpack.encode(KeptCommits(question.serial, parts))
+        is_brief = not kept.exception() and len(kept.result()[0]) <= MOST_BRIEF_COMMITS
+        parts, placements = kept.result() if is_brief else ([], b"")
+        bare = [replace(narrow(part, question.request), written=None) for part in parts]
+        encoded = msgspec.msgpack.encode(KeptCommits(question.serial, bare, placements))
         channel.send(msgspec.Raw(encoded) if len(encoded) <= MOST_BRIEF_BYTES else KeptCommits(question.serial, []))
 
-    def _kept_commits(self, as_of: Identity | None) -> asyncio.Future[list[KeptCommit]]:
+    def _kept_commits(self, as_of: Identity | None) -> asyncio.Future[tuple[list[KeptCommit], bytes]]:
         """Reads the kept commits once for all agents, and not on the thread that writes the log."""
         kept = self._kept.get(as_of)
         if kept is None or (kept.done() and kept.exception()):
-            storage, run = self._setup.storage, self._setup.welcome.identity.run
-            kept = asyncio.ensure_future(asyncio.to_thread(lambda: pack_commits(storage.kept_commits(run))))
+            kept = asyncio.ensure_future(asyncio.to_thread(self._read_commits))
             self._kept = {as_of: kept}
         return kept
+
+    def _read_commits(self) -> tuple[list[KeptCommit], bytes]:
+        parts = pack_commits(self._setup.storage.kept_commits(self._setup.welcome.identity.run))
+        return parts, zstandard.compress(msgspec.msgpack.encode([part.written for part in parts]))
 
     async def _show_life_until(self, work: asyncio.Future[Any], channel: rpc.Channel, filler: object) -> None:
         while not work.done() and not (await asyncio.wait([work], timeout=self._setup.config.timing.heartbeat_s))[0]:
             channel.send(filler)
+
+
+def _unpack_placements(data: bytes) -> list[Placement | None]:
+    return msgspec.msgpack.decode(zstandard.decompress(data), type=list[Placement | None]) if data else []
 
 
 def _replan(program: bytes, plan: Plan, bundle: bytes) -> bytes:
