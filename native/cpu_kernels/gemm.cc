@@ -8,6 +8,7 @@
 #include "packing.h"
 #include "simd.h"
 #include "spare_thread.h"
+#include "thin.h"
 #include "tile.h"
 #include "transpose.h"
 
@@ -246,6 +247,9 @@ template <class Stored, class Out>
 void multiply_into(const Contraction& contraction, const Workspace& workspace) {
   const bool left_has_columns = contraction.columns.axes[0].lhs != 0;
   if (left_has_columns) return Lanewise<Stored, Out>(contraction).run();
+  if constexpr (std::is_same_v<Wide<Stored>, float>) {
+    if (Thin<Stored, Out>::suits(contraction)) return Thin<Stored, Out>(contraction, workspace).run();
+  }
   multiply_in_passes<Stored, Out>(contraction, workspace);
 }
 

@@ -146,6 +146,27 @@ def test_bfloat16_dot_products_round_underflow_and_overflow_as_multiply_adds_do(
     assert len({b"".join(r.tobytes() for r in one_device.run(executable, arrays)) for _ in instruction_sets()}) == 1
 
 
+@pytest.mark.parametrize("dtype", [jnp.float32, jnp.bfloat16, jnp.float16])
+def test_a_few_rows_get_the_bits_that_they_have_among_many(dtype, instruction_sets):
+    rng, counts = np.random.default_rng(0), (2, 3, 7, 16, 40)
+    rows, weights, start = (rng.normal(size=shape) for shape in ((2, 40, 1072), (2, 531, 1072), (2, 40, 531)))
+    arrays = [*(rows[:, :count].astype(dtype) for count in counts), weights.astype(dtype), start.astype(np.float32)]
+
+    def products(*arrays):
+        *lefts, right, start = arrays
+        wide = functools.partial(jnp.einsum, "bik,bjk->bij", preferred_element_type=np.float32)
+        results = []
+        for x in lefts:
+            results += [jnp.einsum("bik,bjk->bij", x, right), wide(x, right), start[:, : x.shape[1]] + wide(-x, right)]
+        return results
+
+    executable = one_device.compile_local(products, arrays)
+    for _ in instruction_sets():
+        results = one_device.run(executable, arrays)
+        for at, got in enumerate(results):
+            np.testing.assert_array_equal(got, results[at % 3 - 3][:, : counts[at // 3]], strict=True)
+
+
 def test_int8_products_are_exact_over_the_whole_range(instruction_sets):
     rng = np.random.default_rng(0)
     specs = {"ik,kj->ij": [(70, 1100), (1100, 130)], "ki,jk->ij": [(1031, 103), (111, 1031)]}
