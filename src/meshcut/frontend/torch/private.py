@@ -19,7 +19,13 @@ from torch._subclasses.fake_tensor import (
 )
 from torch.optim.optimizer import _get_value, _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 from torch.utils import _pytree
-from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes, _pop_mode, _push_mode
+from torch.utils._python_dispatch import (
+    TorchDispatchMode,
+    _disable_current_modes,
+    _get_current_dispatch_mode_stack,
+    _pop_mode,
+    _push_mode,
+)
 
 Operator = OpOverload
 VALUE_DEPENDS_ON_DATA = DataDependentOutputException
@@ -39,6 +45,7 @@ without_modes: Callable[[], AbstractContextManager[Any]] = _disable_current_mode
 without_python_dispatch: Callable[[], AbstractContextManager[Any]] = torch._C._DisableTorchDispatch
 without_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C.DisableTorchFunction
 with_function_modes: Callable[[], AbstractContextManager[Any]] = torch._C._EnableTorchFunction
+dispatch_modes: Callable[[], Sequence[Any]] = _get_current_dispatch_mode_stack
 count_dispatch_modes: Callable[[], int] = torch._C._len_torch_dispatch_stack
 no_torch_function: Any = torch._C._disabled_torch_function_impl
 assert_in_step: Callable[[torch.Tensor, str], None] = torch._assert_async

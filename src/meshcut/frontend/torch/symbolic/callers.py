@@ -60,6 +60,15 @@ def calling_line() -> str:
     return linecache.getline(frame.f_code.co_filename, frame.f_lineno, frame.f_globals) if frame else ""
 
 
+def calling_test(module: str) -> str:
+    """Returns all lines of the test that asks for a truth value, if that is in a certain module."""
+    frame = _caller()
+    if not frame or frame.f_globals.get("__name__") != module:
+        return ""
+    first, last, *_ = list(frame.f_code.co_positions())[frame.f_lasti // 2]
+    return "".join(linecache.getlines(frame.f_code.co_filename)[(first or 1) - 1 : last])
+
+
 def is_called_by_autograd() -> bool:
     """Tells whether one of autograd's own formulas is calling, and not a hook or a custom function."""
     return (frame := _caller()) is not None and frame.f_code is private.RUNS_BACKWARD

@@ -203,8 +203,9 @@ class Interpreter(private.DispatchMode):
             raise refusals.no_translation("that draws here", "it is not tagged nondeterministic_seeded")
         return self.fold_in(self.key, next(self._draws))
 
-    def fold_in(self, key: Value, number: int) -> Value:
-        return self.apply(_folding(key.shape, key.dtype), [key, values.constant(np.array(number, np.uint32))])[0]
+    def fold_in(self, key: Value, number: int | Value) -> Value:
+        folded = number if isinstance(number, Value) else values.constant(np.array(number, np.uint32))
+        return self.apply(_folding(key.shape, key.dtype), [key, folded])[0]
 
     def check(self, message: str, holds: Value) -> None:
         """Notes that the call is wrong unless a boolean holds."""

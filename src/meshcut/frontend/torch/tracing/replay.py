@@ -252,6 +252,10 @@ class Replay(Interpreter):
 
         return refuse
 
+    def withdraw(self, refusal: BadInput) -> None:
+        """Forgets a refusal, once Meshcut itself has undone what led to it."""
+        self._refusal = None if self._refusal is refusal else self._refusal
+
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if tensors.has_wrapper(types):
             return NotImplemented

@@ -19,6 +19,7 @@ from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.symbolic.views import Geometry
 from meshcut.frontend.torch.tracing import random_draws
 from meshcut.frontend.torch.tracing.device_arguments import with_any_device_map, with_any_generator
+from meshcut.frontend.torch.tracing.generation import with_generate_as_loop
 from meshcut.job.user_code import user_code
 
 EAGER = "Correct this so that it runs in eager PyTorch."
@@ -88,7 +89,7 @@ class Session:
 
     def step(self, batch: Any) -> Any:
         """Takes a step, and returns its metrics."""
-        with user_code("running step", _IN_A_STEP), with_any_generator():
+        with user_code("running step", _IN_A_STEP), with_any_generator(), with_generate_as_loop():
             return self.code.step(self.model, self.optimizer, batch)
 
     def evaluate(self, function: Callable[[Any, Any], Any], batch: Any) -> Any:
@@ -97,6 +98,7 @@ class Session:
             user_code(f"running {getattr(function, '__name__', 'evaluate')}", EAGER),
             torch.no_grad(),
             with_any_generator(),
+            with_generate_as_loop(),
         ):
             return function(self.model.eval(), batch)
 

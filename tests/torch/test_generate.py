@@ -1,0 +1,229 @@
+"""Transformers' `generate` is one step in a loop that gives eager PyTorch's tokens, or is unrolled, or is refused."""
+
+import copy
+from functools import cache
+
+import jax
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+import peft  # noqa: E402
+import transformers as hf  # noqa: E402
+
+import meshcut.torch  # noqa: E402
+from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
+
+VOCABULARY, ROWS, PROMPT, NEW = 61, 5, 7, 14
+SIZES = dict(vocab_size=VOCABULARY, hidden_size=32, intermediate_size=24, num_hidden_layers=2, num_attention_heads=4)
+SIZES |= dict(bos_token_id=1, eos_token_id=2, pad_token_id=0, initializer_range=0.3, tie_word_embeddings=False)
+GROUPED = dict(num_key_value_heads=2, head_dim=8)
+STOPS = list(range(3, VOCABULARY, 9))
+LONG_ROPE = dict(rope_type="longrope", short_factor=[1.0] * 4, long_factor=[3.0] * 4, rope_theta=1e4)
+CONFIGS = {
+    "llama": GROUPED,
+    "gpt2": {},
+    "gemma3_text": GROUPED | dict(sliding_window=4, layer_types=["sliding_attention", "full_attention"]),
+    "qwen3_moe": GROUPED | dict(num_experts=4, num_experts_per_tok=2, moe_intermediate_size=8),
+    "lfm2": dict(num_key_value_heads=2, layer_types=["conv", "full_attention"]),
+    "phi3": dict(rope_parameters=LONG_ROPE, max_position_embeddings=64, original_max_position_embeddings=32),
+    "mpt": dict(d_model=32, n_heads=4, n_layers=2),
+}
+
+
+def with_lora(model):
+    return peft.get_peft_model(
+        model, peft.LoraConfig("CAUSAL_LM", target_modules="all-linear", init_lora_weights=False)
+    )
+
+
+def with_prompt(model):
+    return peft.get_peft_model(model, peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=3))
+
+
+def step(model, optimizer, ids):
+    model(ids, labels=ids).loss.backward()
+    optimizer.step()
+    optimizer.zero_grad()
+    return {}
+
+
+def prompts(seed=0, padding=1):
+    ids = torch.randint(3, VOCABULARY, (ROWS, PROMPT), generator=torch.Generator().manual_seed(seed))
+    mask = (torch.arange(PROMPT) >= padding * torch.arange(ROWS)[:, None]).long()
+    return ids * mask, mask
+
+
+class Both:
+    """One model in eager PyTorch and in a job, whose functions are called without workers."""
+
+    def __init__(self, name, wrap=lambda model: model, step=step, **more):
+        torch.manual_seed(0)
+        config = hf.AutoConfig.for_model(name, **copy.deepcopy(SIZES | CONFIGS.get(name, {}) | more))
+        self.model = wrap(hf.AutoModelForCausalLM.from_config(config)).eval()
+        weights = {key: each.detach().clone() for key, each in self.model.state_dict().items()}
+
+        def make():
+            model = wrap(hf.AutoModelForCausalLM.from_config(config))
+            model.load_state_dict(weights)
+            return model, torch.optim.SGD([each for each in model.parameters() if each.requires_grad], 0.01)
+
+        self.make, self.recordings = make, {}
+        self.job = meshcut.torch.job({"data": 1}, make, step, lambda n: prompts(n, 0)[0])
+        self.state = initial_state(self.job)
+
+    def call(self, function, *args):
+        arguments = self.job.dialect.arguments(args, {}, "f", 0)
+        if (key := arguments.readings(function)) not in self.recordings:
+            found = arguments.translate(function)
+            self.recordings[key] = found, jax.jit(found.function).trace(self.state, *arguments.arrays)
+        found, traced = self.recordings[key]
+        self.text = str(traced.jaxpr)
+        return found.restore(traced.lower().compile()(self.state, *arguments.arrays))
+
+    def compare(self, paddings=(1,), is_loop=True, **how):
+        def sample(model, ids, mask):
+            return model.generate(input_ids=ids, attention_mask=mask, **{"max_new_tokens": NEW} | how)
+
+        for seed, padding in enumerate(paddings):
+            got, wanted = self.call(sample, *prompts(seed, padding)), sample(self.model, *prompts(seed, padding))
+            assert torch.equal(got[:, : wanted.size(1)], wanted) and not got[:, wanted.size(1) :].any()
+        assert ("cond_jaxpr" in self.text) == is_loop
+
+
+both = cache(Both)
+
+
+@pytest.mark.parametrize("name", sorted(CONFIGS.keys() - {"mpt"}))
+def test_greedy_tokens_are_eager_pytorchs_with_or_without_padding(name):
+    models = Both(name)
+    models.compare((1, 0), eos_token_id=STOPS[:2])
+    assert len(models.recordings) == 1
+
+
+def test_lora():
+    Both("llama", with_lora).compare((0, 1), eos_token_id=STOPS)
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        dict(eos_token_id=STOPS, repetition_penalty=1.7, min_new_tokens=6, begin_suppress_tokens=list(range(30))),
+        dict(no_repeat_ngram_size=2, suppress_tokens=list(range(6, VOCABULARY)), forced_eos_token_id=2, min_length=19),
+        dict(max_new_tokens=2, eos_token_id=None, use_cache=False),
+        dict(eos_token_id=list(range(VOCABULARY)), cache_implementation="static"),
+    ],
+)
+def test_processors(how):
+    both("llama").compare(**how)
+
+
+def test_the_program_does_not_grow_with_the_tokens():
+    models, lines = both("llama"), []
+    for count in (3, 300):
+        models.compare(max_new_tokens=count, eos_token_id=STOPS)
+        lines.append(models.text.count(" = "))
+    assert lines[0] == lines[1]
+
+
+def test_scores_and_log_probabilities():
+    def sample(model, ids, mask):
+        how = dict(return_dict_in_generate=True, output_scores=True, output_logits=True, repetition_penalty=1.3)
+        out = model.generate(ids, attention_mask=mask, max_new_tokens=NEW, eos_token_id=None, **how)
+        logprobs = model.compute_transition_scores(out.sequences, out.logits, normalize_logits=True)
+        return out.sequences, out.scores, logprobs, out.get("logprobs", logprobs)
+
+    models = both("llama")
+    torch.testing.assert_close(models.call(sample, *prompts()), sample(models.model, *prompts()), atol=1e-4, rtol=1e-4)
+
+
+@pytest.mark.parametrize("is_seeded", [False, True])
+def test_samples_have_eager_pytorchs_distribution(is_seeded):
+    """Each token's place in its distribution must be uniform, and independent of that of the token before."""
+    how = dict(do_sample=True, temperature=2.0, top_k=30, top_p=0.9, min_p=0.01, eos_token_id=None)
+
+    def sample(model, ids, mask):
+        if is_seeded:
+            torch.manual_seed(1)
+        return model.generate(ids, attention_mask=mask, max_new_tokens=NEW, num_return_sequences=80, **how)
+
+    models = both("llama")
+    sequences = models.call(sample, *prompts(padding=0))
+    scores = models.model(sequences).logits[:, PROMPT - 1 : -1].flatten(0, 1).detach()
+    for each in hf.TemperatureLogitsWarper(2.0), hf.TopKLogitsWarper(30), hf.TopPLogitsWarper(0.9):
+        scores = each(None, scores)
+    chances, tokens = hf.MinPLogitsWarper(0.01)(None, scores).softmax(-1), sequences[:, PROMPT:].reshape(-1, 1)
+    own = chances.gather(1, tokens)
+    assert (own > 0).all()
+    places = (chances * (chances > own)).sum(1, keepdim=True) + own * torch.rand(own.shape)
+    assert (places.flatten().sort().values - torch.linspace(0, 1, len(places))).abs().max() < 2 / len(places) ** 0.5
+    repeats = sequences[:, PROMPT + 1 : -1] == sequences[:, PROMPT + 2 :]
+    expected = chances.view(len(sequences), NEW, -1)[:, 2:].gather(2, sequences[:, PROMPT + 1 : -1, None]).sum()
+    assert abs(repeats.sum() - expected) < 4 * expected**0.5
+
+
+class Alternating(hf.TemperatureLogitsWarper):
+    def __call__(self, input_ids, scores):
+        return scores * (-1) ** input_ids.size(1)
+
+
+def looking_at_the_length(model):
+    prepare = model.prepare_inputs_for_generation
+
+    def prepared(ids, inputs_embeds=None, **kwargs):
+        return prepare(ids, **kwargs) | {"input_ids": (ids + ids.size(1))[:, -(kwargs["next_sequence_length"] or 0) :]}
+
+    model.prepare_inputs_for_generation = prepared
+    return model
+
+
+@pytest.mark.parametrize(
+    ("made", "how", "words"),
+    [
+        (("llama",), dict(logits_processor=[Alternating(1.0)]), "test_generate.Alternating"),
+        (("llama",), dict(bad_words_ids=[[5]]), "NoBadWordsLogitsProcessor"),
+        (("mpt",), {}, "MptForCausalLM"),
+        (("llama", with_prompt), {}, "prompt tuning"),
+        (("llama", looking_at_the_length), dict(suppress_tokens=list(range(40, VOCABULARY))), "length of the seq"),
+    ],
+)
+def test_what_the_loop_cannot_do_is_unrolled_or_refused_by_name(made, how, words):
+    models = both(*made)
+    with pytest.raises(meshcut.BadInput, match=rf"(?s){words}.*test_generate.py:\d+"):
+        models.compare(**how)
+    if made[-1] is not looking_at_the_length:
+        models.compare(is_loop=False, max_new_tokens=3, eos_token_id=None, **how)
+
+
+def test_a_model_that_counts_in_python_is_unrolled():
+    def sample(model, ids, mask):
+        calls = []
+        handle = model.lm_head.register_forward_hook(lambda _, __, x: calls.append(0) or x.roll(len(calls), -1))
+        sequences = model.generate(ids, attention_mask=mask, max_new_tokens=4, eos_token_id=None)
+        handle.remove()
+        return sequences
+
+    assert torch.equal(both("llama").call(sample, *prompts()), sample(both("llama").model, *prompts()))
+
+
+def test_beams_are_refused():
+    with pytest.raises(meshcut.BadInput, match="beam search"):
+        both("llama").compare(num_beams=2)
+
+
+def test_an_error_in_a_late_token_is_raised():
+    with pytest.raises(meshcut.BadInput, match="would fail"):
+        Both("gpt2", n_positions=PROMPT + 5).compare(eos_token_id=None)
+
+
+def test_a_step_trains_on_what_it_generates():
+    def on_policy(model, optimizer, ids):
+        return step(model, optimizer, model.generate(ids, max_new_tokens=6, eos_token_id=None))
+
+    models = Both("llama", step=on_policy)
+    got = translated(models.job, models.state, 3).tensors
+    models.job.confirm_step(5)
+    wanted = eager(models.make, on_policy, lambda n: prompts(n, 0)[0], None, {}, 3).tensors
+    for name, tensor in wanted.items():
+        if name.startswith("params/"):
+            np.testing.assert_allclose(got[name], tensor, atol=1e-5, rtol=1e-4)
