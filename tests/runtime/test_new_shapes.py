@@ -65,6 +65,32 @@ def test_floats_have_the_same_digest_through_a_kill_and_a_resume(tmp_path):
         assert command.result()["state_digest"] == wanted
 
 
+def test_a_resume_refuses_a_step_that_has_changed_only_for_a_later_shape(tmp_path):
+    def command(steps, *flags):
+        return train(tmp_path, *flags, steps=steps, mesh="data=1,model=1", job=JOB)
+
+    for steps in (3, 4):
+        with command(steps) as run:
+            run.result()
+    with command(9, "--set", "modulus=5") as run:
+        assert "program: the step is not that of the run for a batch with ids [6, 4]" in run.refusal()
+    with command(5, "--set", "modulus=5", "--allow-change", "program") as run:
+        run.result()
+    with command(6, "--set", "modulus=5") as run:
+        run.result()
+
+
+def test_a_loop_is_refused_such_a_step_when_its_shape_comes_again(tmp_path):
+    mesh = {"data": 1, "model": 1}
+    with meshcut.open(job := build(mesh), run_dir=tmp_path) as run:
+        for number in (0, 2, 1):
+            run.step(job.batch(number))
+    with meshcut.open(build(mesh, modulus=5), run_dir=tmp_path) as run:
+        run.step(job.batch(1))
+        with pytest.raises(meshcut.BadInput, match="not what it was for these shapes"):
+            run.step(job.batch(2))
+
+
 def test_an_accelerators_workers_load_new_shapes_too(tmp_path):
     with rehearse(tmp_path, "--eval-every", 10, steps=10, job=JOB) as command:
         assert not command.result()["failures"]

@@ -126,6 +126,8 @@ class DataRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     packed_cursors: bytes = b""
     places: OldPlaces = ()
     disabled: tuple[str, ...] = ()
+    steps: dict[str, str] = {}
+    """The `Addition.graph_hash` of the step for each of the other shapes that it has had, by the addition's name."""
 
     @staticmethod
     def of(chain: Chain, totals: Totals, cursors: Cursors, disabled: tuple[str, ...] = ()) -> "DataRecord":

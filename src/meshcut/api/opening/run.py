@@ -13,6 +13,7 @@ from typing import Any, Self
 
 import jax
 import numpy as np
+from msgspec.structs import replace
 
 from meshcut import runtime
 from meshcut.api.opening.functions import Functions, as_pytree, title_of
@@ -310,7 +311,10 @@ class Run:
         """Returns a request once the step has been compiled for its shapes."""
         if not self._additions.is_known(request.function):
             self._additions.add_shapes(request.function)
-        return request
+        given = request.arguments
+        arrays, hashes = given if isinstance(given, HashedBatch) else (given, BatchHashes({}, is_given=True))
+        hashes = replace(hashes, steps=self._additions.to_record(request.function))
+        return request._replace(arguments=HashedBatch(arrays, hashes))
 
 
 def _copied(array: Any, leaf: Leaf) -> np.ndarray:

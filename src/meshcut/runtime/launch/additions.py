@@ -52,6 +52,10 @@ class PlanAdditions:
         self.metric_shapes: dict[str, Any] = {}
         """For the step in each of its shapes, the pytree of its metrics."""
         self.reshaper = Reshaper(job, options.ignore_constraints, bundle.target.platform)
+        self.recorded: dict[str, str] = {}
+        """The `DataRecord.steps` that the run goes on from."""
+        self.records = False
+        """Whether its steps join those. Only the run's own plan has the job that a resume would compare."""
         self._described: dict[str, Addition] = {}
         """Each addition without its code."""
         self._encoded: dict[str, bytes] = {}
@@ -76,8 +80,11 @@ class PlanAdditions:
         try:
             if function.startswith(SET_PREFIX):
                 require_weights(self.bundle, name, self.job.evaluations[function.removeprefix(SET_PREFIX)])
-            with self.tracing():
-                traced = self.reshaper.trace(name)
+            traced, is_same = self._trace(name)
+            if not is_same:
+                raise BadInput(
+                    "The step is not what it was for these shapes. Undo that, or add --allow-change program."
+                )
             self.add(name, traced, f"`{function}`")
             self.metric_shapes[name] = traced.result_shapes[1] if function == "step" else traced.result_shapes
         except MeshcutError as error:
@@ -86,10 +93,26 @@ class PlanAdditions:
         self._announce(function=function, shapes=listed, seconds=round(time.monotonic() - began_at, 3), **self.bounds)
         return self._encoded[name]
 
+    def _trace(self, name: str) -> tuple[TracedFunction, bool]:
+        with self.tracing():
+            traced = self.reshaper.trace(name)
+        return traced, self.recorded.get(name) in (None, _graph_hash(traced))
+
+    def find_change(self) -> str | None:
+        """Traces the step for all the shapes that are `recorded`, and describes the first for which it differs."""
+        changed = (other_shapes(self.bundle, name) for name in self.recorded if not self._trace(name)[1])
+        return next((f"the step is not that of the run for a batch with {listed}" for listed in changed), None)
+
+    def to_record(self, name: str) -> dict[str, str]:
+        """Returns the `BatchHashes.steps` of a step that this function takes."""
+        return {name: self._described[name].graph_hash} if name in self._described else {}
+
     def add(self, name: str, traced: TracedFunction, title: str) -> None:
         """Compiles a function of the state under a name. It raises DoesNotFit if the cap has no room for that."""
         with on_host():
             addition, figures, _ = compile_addition(name, traced, self.bundle, self.options, title)
+        if self.records and own_name(name) == "step":
+            addition = replace(addition, graph_hash=_graph_hash(traced))
         self._encoded[name] = msgspec.msgpack.encode(addition)
         while sum(map(len, self._encoded.values())) > MOST_ENCODED_BYTES and len(self._encoded) > 1:
             del self._encoded[next(iter(self._encoded))]
@@ -111,6 +134,10 @@ class PlanAdditions:
             yield
 
 
+def _graph_hash(traced: TracedFunction) -> str:
+    return traced.fingerprint.digest[:16]
+
+
 def _without_code(addition: Addition, bundle: Bundle) -> Addition:
     """Returns what describes an addition. It shares the leaves of the state with the bundle."""
     each, state = addition.executable, bundle.state
@@ -129,7 +156,7 @@ class Additions:
         self.announce: Announce = lambda **_: None
         self.own = PlanAdditions(job, bundle, options, self._announce)
         self.own.reshaper.note_results(results["init"], results["step"][0])
-        self.own.metric_shapes["step"] = results["step"][1]
+        self.own.metric_shapes["step"], self.own.records = results["step"][1], True
         self._by_plan = {"": self.own}
 
     @property

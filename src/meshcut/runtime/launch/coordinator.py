@@ -55,6 +55,7 @@ def coordinator_setup(
         commit_of_other_data=prepared.commit_of_other_data,
         cursors=prepared.cursors,
         disabled_features=prepared.disabled_features,
+        other_steps=prepared.additions.own.recorded if prepared.additions else {},
         audit=prepared.audit,
         generation_at_start=prepared.audit.generation,
         parent=parent.checkpoint.commit if parent else None,

@@ -60,6 +60,7 @@ class Taker(NamedTuple):
     leaves: tuple[Leaf, ...]
     hash: int = 0
     """The `BatchHashes.functions`."""
+    graph_hash: str = ""
 
 
 class Takers:
@@ -82,7 +83,9 @@ class Takers:
         if name not in self._known:
             addition = self._fetch(name, generation)
             hashed = xxhash.xxh3_64_intdigest(f"{name} {addition.program_hash}".encode())
-            self._known[name] = Taker(name, addition.executable.inputs[len(bundle.state) :], hashed)
+            self._known[name] = Taker(
+                name, addition.executable.inputs[len(bundle.state) :], hashed, addition.graph_hash
+            )
         return self._known[name]
 
     def _fetch(self, name: str, generation: int) -> Addition:

@@ -302,7 +302,8 @@ class BatchLoader:
                 others = _spans(leaf, request.checked_ranks) - _spans(leaf, request.ranks)
                 with contextlib.suppress(Exception):  # A machine need not have the files of another's rows.
                     checked |= _LoadedRows(rows, others).hashes(kind, leaf)
-        return BatchHashes(own, checked, functions=taker.hash)
+        steps = {taker.name: taker.graph_hash} if taker.graph_hash else {}
+        return BatchHashes(own, checked, functions=taker.hash, steps=steps)
 
     def _identify(self, program: Program) -> Parts:
         """Returns the hashes that every step repeats, and compares the first batch with the command's."""
@@ -342,7 +343,8 @@ def _joined(parts: Sequence[BatchHashes]) -> BatchHashes:
     """Returns the hashes of a step, given those of each of its batches."""
     own = {part: value for each in parts for part, value in each.own.items()}
     checked = {part: value for each in parts for part, value in each.checked.items()}
-    return BatchHashes(own, checked, functions=add(each.functions for each in parts))
+    steps = {name: value for each in parts for name, value in each.steps.items()}
+    return BatchHashes(own, checked, functions=add(each.functions for each in parts), steps=steps)
 
 
 def _spans(leaf: Leaf, ranks: Sequence[int]) -> set[tuple[int, int]]:

@@ -40,6 +40,7 @@ ADVICE = (
     "the way in which its libraries round floats."
 )
 MOST_MACHINES_NAMED = 4
+MOST_SHAPES_RECORDED = 256
 
 
 class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -56,6 +57,8 @@ class BatchHashes(msgspec.Struct, frozen=True, omit_defaults=True):
     """With a loader's first batch of a generation, the features of the processor that its NumPy uses."""
     functions: int = 0
     """A hash of the additions that are to take the step's batches, or 0 if the bundle's own functions do."""
+    steps: dict[str, str] = {}
+    """What the step adds to `DataRecord.steps`."""
 
     @property
     def totals(self) -> Totals:
@@ -74,10 +77,14 @@ class Dispute(NamedTuple):
 class BatchHistory:
     """The leader's memory of the data: the totals of each step since the latest commit, over all its generations.
 
-    `cursors` are those that its command has found. They count where a new chain begins, and at the command's commit.
+    `cursors` and `steps` are its command's. They count where a new chain begins, and at the command's commit.
     """
 
-    def __init__(self, cursors: Cursors | None = None, disabled_features: tuple[str, ...] = ()) -> None:
+    def __init__(
+        self, cursors: Cursors | None = None, disabled_features: tuple[str, ...] = (), steps: Mapping[str, str] = {}
+    ) -> None:
+        self._commands_steps = dict(steps)
+        self._steps: dict[int, dict[str, str]] = {}
         self._commands = cursors or Cursors()
         self._totals: dict[int, Totals] = {}
         self._identity: Totals = {}
@@ -95,6 +102,9 @@ class BatchHistory:
             is_same_chain = cursors.first.since == self._commands.first.since  # The command may have renamed sources.
             cursors = self._commands if is_same_chain else msgspec.structs.replace(cursors, now=self._commands.now)
         self._chains[committed.chain.last] = committed.chain, cursors
+        self._steps[committed.chain.last] = (
+            committed.steps if cursors.step > self._commands.step else self._commands_steps
+        )
         self._disable(committed.disabled_features)
 
     def cursor_after(self, step: int) -> Cursor:
@@ -140,6 +150,9 @@ class BatchHistory:
         chain = chain.then_given() if is_given else chain.then(hash_of_batch(totals))
         cursors = cursors.after(step, (hashes.reached for hashes in by_agent.values()))
         self._chains[step] = chain, Cursors.beginning(step, cursors.now) if chain.is_empty else cursors
+        steps, new = self._steps.get(step - 1, self._commands_steps), next(iter(by_agent.values())).steps
+        is_added = not new.keys() <= steps.keys() and len(steps) < MOST_SHAPES_RECORDED
+        self._steps[step] = steps | new if is_added else steps
         return None
 
     def chain_at(self, step: int) -> Chain | None:
@@ -152,12 +165,14 @@ class BatchHistory:
         if step not in self._totals:
             return None
         chain, cursors = self._chains[step]
-        return DataRecord.of(chain, self._totals[step] or self._identity, cursors, self.disabled_features)
+        record = DataRecord.of(chain, self._totals[step] or self._identity, cursors, self.disabled_features)
+        return msgspec.structs.replace(record, steps=self._steps.get(step, {}))
 
     def forget_until(self, committed: int) -> None:
         """Forgets the steps that will not be replayed."""
         self._totals = {step: totals for step, totals in self._totals.items() if step > committed}
         self._chains = {step: chain for step, chain in self._chains.items() if step >= committed}
+        self._steps = {step: steps for step, steps in self._steps.items() if step >= committed}
 
 
 def find_disagreement(by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> tuple[Subject, str] | None:

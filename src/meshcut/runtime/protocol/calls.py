@@ -51,7 +51,7 @@ class Piece(Message, frozen=True):
     is_first: bool
     is_last: bool
     hashes: BatchHashes | None = None
-    """The last piece has these if the arguments are the job's own batch, which the caller has made."""
+    """The last piece of a step's arguments may have these."""
 
 
 class Attending(Message, frozen=True):

@@ -32,7 +32,7 @@ Replies = queue.Queue[Reply | BaseException]
 
 
 class HashedBatch(NamedTuple):
-    """The arguments of a step on the job's own batch, and what a batch loader would report of it."""
+    """The arguments of a step, and what a batch loader would report of them."""
 
     arrays: list[np.ndarray]
     hashes: BatchHashes

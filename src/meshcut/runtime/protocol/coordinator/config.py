@@ -68,6 +68,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     cursors: Cursors = Cursors()
     """Where the job's sources go on from, after the commit that the command starts from."""
     disabled_features: tuple[str, ...] = ()
+    other_steps: dict[str, str] = {}
+    """What still holds of that commit's `DataRecord.steps`."""
     audit: AuditRequest | None = None
     parent: Commit | None = None
     copies_parent: bool = False
