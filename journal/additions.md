@@ -10,7 +10,7 @@ Under `meshcut.open`, each new function or shape of a call cost a commit and new
 An *addition* is one function, compiled for the shardings that the state already has. Its name says all that it depends on, as in `step//4x96,4x96`.
 
 - **It is pulled, by name.** A loader that meets a new shape asks for it, and so does a worker that lacks it. Requests go through the agent and the coordinator to the command, which compiles each once.
-  No record of them is kept in the log. A resume or a new leader needs none, since the same batch asks for the same name, and the compiler's cache makes that quick.
+  Their code is not kept in the log. A resume or a new leader needs none of it, since the same batch asks for the same name, and the compiler's cache makes that quick.
 - **No agreement is needed.** All ranks run the same functions in the same order, and each generation begins with none. So all load and unload alike. The hash of a batch covers its function's name.
 - **A PyTorch step is recorded from the same moment for every shape,** on the first batch cut or filled up to size. A resumed run meets the shapes in another order, and must get the same programs.
 - **The bound** is the largest peak of the functions that are held, plus the code of all. A worker unloads the least recently used to stay within the cap.
@@ -23,6 +23,13 @@ An *addition* is one function, compiled for the shardings that the state already
 | One program with symbolic sizes | The planner's choices and XLA's buffer assignment both need numbers, and the bound comes from them. |
 
 Declared changes of shape still commit and plan afresh. A long sequence may want other shardings of the state, and only a new generation can give it those.
+
+## Two things that a run has to record after all
+
+A tester found that a resume missed an edit that shows only for a later shape, and that another `--memory` gave later shapes other plans, and the run another digest.
+
+- A commit now has the hash of each shape's trace. It travels with the hashes of the batch, so it covers exactly the committed steps, under any leader.
+- The run has the cap that its plan was made for. Storing each addition's plan would not do, since a shape that first comes after the resume must also get the undisturbed run's plan.
 
 ## `lengths`
 

@@ -91,6 +91,32 @@ def test_a_loop_is_refused_such_a_step_when_its_shape_comes_again(tmp_path):
             run.step(job.batch(2))
 
 
+def test_a_resume_under_another_cap_has_the_same_bits(tmp_path):
+    def loss(weights, x):
+        for each in weights:
+            x = jnp.tanh(x @ each)
+        return (x**2).mean()
+
+    def batch(number):
+        return np.random.default_rng(number).normal(size=(48, 256 if number % 2 else 16, 128)).astype(np.float32)
+
+    def init(key):
+        return list(jax.random.normal(key, (3, 128, 128)) / 11)
+
+    def step(weights, x):
+        return jax.tree.map(jnp.subtract, weights, jax.grad(loss)(weights, x)), {}
+
+    def digest(name, steps, memory):
+        job = meshcut.Job({"data": 2}, init, batch, step, batch_rules={"": jax.P("data")})
+        return meshcut.train(job, steps=steps, run_dir=tmp_path / name, memory=memory).state_digest
+
+    digest("capped", 2, "24MB")
+    digest("free", 2, None)
+    assert digest("capped", 4, None) == digest("undisturbed", 4, "24MB")
+    with pytest.raises(meshcut.MeshcutError, match="Raise it, or add --allow-change plan"):
+        digest("free", 4, "24MB")
+
+
 def test_an_accelerators_workers_load_new_shapes_too(tmp_path):
     with rehearse(tmp_path, "--eval-every", 10, steps=10, job=JOB) as command:
         assert not command.result()["failures"]

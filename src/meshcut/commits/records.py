@@ -422,6 +422,8 @@ class Run(msgspec.Struct, frozen=True, rename={"target": "links"}):
     schedule: tuple[StoredPlan, ...] = ()
     """The other plans that were certified before the run started, for later shapes or for meshes that it replays."""
     course: Course = Course()
+    plan_cap_bytes: int | msgspec.UnsetType | None = msgspec.UNSET
+    """The cap when the plan was made. New shapes are planned for that one, so that they round alike after a resume."""
 
     @property
     def saved_schema(self) -> Schema:

@@ -15,10 +15,11 @@ import msgspec
 from msgspec.structs import replace
 
 from meshcut import compiler, rpc
-from meshcut.backends.additions import Addition, beside, other_shapes, worst_bounds
+from meshcut.backends.additions import Addition, beside, fits, other_shapes, with_additions, worst_bounds
 from meshcut.backends.executable import BOUNDS, SET_PREFIX, SHAPES, Bundle, own_name
+from meshcut.compiler import additions
 from meshcut.compiler.additions import compile_addition
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.reshaping import Reshaper
 from meshcut.job import Job, as_target
@@ -110,7 +111,7 @@ class PlanAdditions:
     def add(self, name: str, traced: TracedFunction, title: str) -> None:
         """Compiles a function of the state under a name. It raises DoesNotFit if the cap has no room for that."""
         with on_host():
-            addition, figures, _ = compile_addition(name, traced, self.bundle, self.options, title)
+            addition, figures, _ = self._as_first_planned(name, traced, title)
         if self.records and own_name(name) == "step":
             addition = replace(addition, graph_hash=_graph_hash(traced))
         self._encoded[name] = msgspec.msgpack.encode(addition)
@@ -120,6 +121,20 @@ class PlanAdditions:
         peak_bytes, process_bytes = worst_bounds(self.bundle, self._described.values())
         found = {name: getattr(figures, name) for name in ("sent_bytes", "machine_sent_bytes", "collectives")}
         self.bounds = worst(self.bounds, found | {"peak_bytes": peak_bytes, "process_bytes": process_bytes})
+
+    def _as_first_planned(self, name: str, traced: TracedFunction, title: str) -> additions.Certified:
+        """Plans for the cap in the options, which the run had when its plan was made, unless nothing fits that."""
+        cap_bytes, first_bytes = self.bundle.cap_bytes, self.options.cap_bytes()
+        if first_bytes != cap_bytes:
+            try:
+                found = compile_addition(name, traced, replace(self.bundle, cap_bytes=first_bytes), self.options, title)
+            except DoesNotFit:
+                pass
+            else:
+                if fits(with_additions(self.bundle, [found.addition])):
+                    return found
+                raise DoesNotFit(f"The run's plan for {title} is over this cap. Raise it, or add --allow-change plan.")
+        return compile_addition(name, traced, self.bundle, dataclasses.replace(self.options, memory=cap_bytes), title)
 
     def forget(self, name: str) -> None:
         """Drops a caller's function that no worker can still hold."""
