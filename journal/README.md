@@ -134,6 +134,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 - [On real machines](cluster.md)
 - [4,096 workers](large-run.md)
+- [Starting and recovering on many machines](restart.md)
 - [One leader for 512 machines](leader-load.md)
 - [Starting a cluster with one command, over SSH or on Kubernetes](launchers.md)
 - [What Slurm really does](slurm.md)

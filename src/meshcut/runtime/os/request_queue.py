@@ -27,13 +27,6 @@ class RequestQueue(Generic[R]):
         """Waits for the next request."""
         return self._requests.get()
 
-    def next_within(self, timeout_s: float) -> R | None:
-        """Waits for the next request, but for no longer than this."""
-        try:
-            return self._requests.get(timeout=timeout_s)
-        except queue.Empty:
-            return None
-
     def _listen(self, channel: BlockingChannel, on_arrival: Callable[[R], None]) -> None:
         with contextlib.suppress(ChannelClosed):
             while True:
