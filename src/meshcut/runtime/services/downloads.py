@@ -197,9 +197,11 @@ class Downloads:
         self._program, changed_id = await asyncio.to_thread(change)
         return changed_id
 
-    async def send_program(self, channel: rpc.Channel, plan: Plan | None = None, bundle: bytes = b"") -> None:
-        """Sends the program, with any other plan that is given, compressed unless the agent is on this machine."""
-        data, compressed = self._program, channel.peer_host != channel.local_host
+    async def send_program(
+        self, channel: rpc.Channel, request: FetchProgram, plan: Plan | None = None, bundle: bytes = b""
+    ) -> None:
+        """Sends the program, with any other plan that is given, compressed unless it stays on this machine."""
+        data, compressed = self._program, channel.peer_host != channel.local_host or bool(request.program)
         if plan:
             if not self._replanned or self._replanned[0] is not data or self._replanned[1] != plan.name:
                 self._replanned = data, plan.name, asyncio.ensure_future(asyncio.to_thread(_replan, data, plan, bundle))

@@ -158,7 +158,7 @@ class Branch:
             with contextlib.suppress(rpc.ChannelClosed, TimeoutError):
                 return await fetch_program(source, self._secret, program, PATIENCE_S)
             self._has_source_failed = True
-        return await fetch_program(leader, self._secret)
+        return await fetch_program(leader, self._secret, program)
 
     async def offer(self, send: Send, program: str, packed: Packed) -> None:
         """Serves a program for a while, if a port is free, and tells the leader."""
