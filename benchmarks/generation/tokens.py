@@ -42,7 +42,7 @@ def sampler(count):
     how = dict(do_sample=True, temperature=0.9, top_p=0.95) if flags.sample else dict(do_sample=False)
     how |= dict(max_new_tokens=count, pad_token_id=0, eos_token_id=2, min_new_tokens=flags.stop_after or count)
     if flags.stop_after:
-        how |= dict(eos_token_id=list(range(3, 49152)), suppress_tokens=[0, 1], min_new_tokens=flags.stop_after - 1)
+        how |= dict(logits_processor=[transformers.ForcedEOSTokenLogitsProcessor(32 + flags.stop_after, 2)])
     return lambda model, ids, mask: model.generate(ids, attention_mask=mask, **how)
 
 

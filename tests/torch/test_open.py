@@ -134,7 +134,7 @@ def test_the_weights_are_those_of_the_exported_folder(tmp_path):
     torch.testing.assert_close(got, load_file(next((tmp_path / "out").glob("*.safetensors"))), rtol=0, atol=0)
 
 
-def test_a_recording_outlasts_the_first_step_and_another_layout_gets_its_own(tmp_path, capsys):
+def test_a_recording_outlasts_the_first_step_and_another_layout_gets_its_own(tmp_path, capsys, monkeypatch):
     import transformers
 
     sizes = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2, "initializer_range": 0.3}
@@ -155,6 +155,7 @@ def test_a_recording_outlasts_the_first_step_and_another_layout_gets_its_own(tmp
         print("recorded")
         return model.generate(ids, attention_mask=mask, max_new_tokens=2, eos_token_id=None, pad_token_id=0)
 
+    monkeypatch.setattr("meshcut.frontend.torch.tracing.generation._NEEDLESS_TESTS", ())  # It now looks at the mask.
     job, is_recorded = meshcut.torch.job({"data": 1}, make, step, lambda _: torch.ones(2, 4, dtype=torch.long)), []
     with meshcut.open(job, run_dir=tmp_path / "run") as run:
         for padding in (2, 1, 3, 0, 2):
