@@ -13,7 +13,7 @@ import meshcut
 from meshcut.backends import additions
 from meshcut.commits import read_saved
 from meshcut.runtime import read_events
-from tests.runtime.commands import train
+from tests.runtime.commands import eventually, train
 from tests.runtime.ragged_job import build
 from tests.runtime.test_accelerator_workers import rehearse
 from tests.runtime.test_resizing import Machines
@@ -132,6 +132,25 @@ def test_a_run_that_has_shrunk_compiles_its_shapes_for_the_smaller_mesh(tmp_path
         steps = machines.stop()["committed_step"]
     with read_saved(tmp_path / "run") as saved:
         assert np.array_equal(saved.read_whole("table"), on_one_device(build(MESH), steps)[0]["table"])
+
+
+def test_a_run_that_has_shrunk_waits_for_machines_at_a_shape_that_needs_them(tmp_path):
+    (job := tmp_path / "job" / "job.py").parent.mkdir()
+    job.write_text(
+        "import time, jax, numpy as np, meshcut\n"
+        "def build(mesh, hurry):\n"
+        "    batch = lambda n: time.sleep(0.1) or np.ones((8, 400_000 if n % 10 == 9 else 8), np.int32)\n"
+        "    step = lambda total, x: (total + x.sum(), {})\n"
+        "    return meshcut.Job(mesh, lambda key: np.int32(0), batch, step, batch_rules={'': jax.P('data')})\n"
+    )
+    with Machines(tmp_path, "data=2", "--min-workers", 1, "--shrink-after", 1, "--memory", "30MB") as machines:
+        machines.start(0, 1)
+        (run := machines.train("--eval-every", "never", steps=10**6, job=job)).await_event("shapes_compiled")
+        machines.agents[1].kill_all()
+        eventually(lambda: any("No smaller mesh" in each["reason"] for each in run.events("waiting")))
+        assert "mesh" in [each["cause"] for each in run.events("failure")]
+        machines.start(1)
+        machines.await_commit_on(2)
 
 
 def test_a_shape_that_cannot_fit_ends_the_run_after_a_commit_of_the_step_before(tmp_path):

@@ -12,6 +12,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.resizing import Resizing
 from meshcut.runtime.services import log_requests
 from tests.simulation import faults
+from tests.simulation.children import LoaderProcess
 from tests.simulation.faults import Strike
 from tests.simulation.network import Condition
 from tests.simulation.oracle import Violation
@@ -225,3 +226,23 @@ def test_it_goes_on_without_a_machine_that_cannot_read_the_commit(monkeypatch):
         world.running_workers()[0].kill()
         world.run(20)
         assert world.sizes == [3] and is_committing(world)
+
+
+def test_a_batch_that_a_smaller_mesh_cannot_take_waits_for_the_machines(monkeypatch):
+    def make_batches(loader, make=LoaderProcess._make_batches):
+        feed = loader._feed
+        if loader.world.sizes[-1:] in ([2], [3]) and feed.last >= 30:
+            loader._feed = None
+            loader.tell(m.BatchesReady(feed.generation, feed.first - 1, "it does not fit", cause=m.Cause.MESH))
+        else:
+            make(loader)
+
+    monkeypatch.setattr(LoaderProcess, "_make_batches", make_batches)
+    with ResizingWorld(replace(FOUR, last_step=60)) as world:
+        world.run(10)
+        strike(world, faults.power_loss, 3, 150)
+        world.run(140)
+        assert world.sizes == [3] and "No smaller mesh" in world.events("waiting")[-1]["reason"]
+        world.run(150)
+        assert world.sizes == [3, 4] and world.events("commit")[-1]["step"] == 60
+        assert [each["cause"] for each in world.events("failure")].count("mesh") == 1

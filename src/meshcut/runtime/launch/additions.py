@@ -189,7 +189,9 @@ class Additions:
                     raise BadInput("The function of an earlier call is no longer known.")
                 return self._of_plan(request.plan, plans).add_shapes(request.name)
             except MeshcutError as refusal:
-                return msgspec.msgpack.encode(Refusal(str(refusal)))
+                is_smaller = bool(request.plan) and all(x.plan and x.plan.name != request.plan for x in plans.scheduled)
+                is_for_mesh = is_smaller and isinstance(refusal, DoesNotFit)
+                return msgspec.msgpack.encode(Refusal(str(refusal), is_for_mesh))
             except Exception as error:  # The run must still commit its steps, and end.
                 return msgspec.msgpack.encode(Refusal(f"Meshcut failed to compile {request.name}: {error!r}"))
 
@@ -220,7 +222,7 @@ class Additions:
                 job = dataclasses.replace(self._job.with_shapes_of(first), mesh=plan.mesh)
                 assert plan.stored
                 if not compiler.is_plan_for(plan.stored.plan_file, job, self._options.ignore_constraints):
-                    raise BadInput(
+                    raise DoesNotFit(
                         f"On {Mesh.of(plan.mesh)} a new shape cannot be compiled, since the step reads the mesh."
                     )
             self._by_plan[name] = PlanAdditions(job, bundle, self._options, self._announce)

@@ -22,6 +22,12 @@ class Refusal(msgspec.Struct, frozen=True, tag=True):
     """Why a function cannot be added."""
 
     reason: str
+    is_for_mesh: bool = False
+    """Whether the run's own mesh may do what this smaller one cannot."""
+
+
+class MeshTooSmall(BrokenRule):
+    """A run that has shrunk cannot take a batch until it has grown again."""
 
 
 class Superseded(MeshcutError):
@@ -32,7 +38,7 @@ def read_addition(ready: AdditionReady) -> Addition:
     """Returns the addition that an agent has fetched. If it was refused, the run ends after the step before."""
     answer: Addition | Refusal = msgspec.msgpack.decode(processes.map_file(ready.path), type=Addition | Refusal)
     if isinstance(answer, Refusal):
-        raise BrokenRule(answer.reason)
+        raise (MeshTooSmall if answer.is_for_mesh else BrokenRule)(answer.reason)
     return answer
 
 

@@ -37,7 +37,7 @@ from meshcut.project.code import JobCode
 from meshcut.rpc import BlockingChannel, ChannelClosed, Secret
 from meshcut.runtime.config import ChildSetup, JobSource, Program
 from meshcut.runtime.loader import cpu_features
-from meshcut.runtime.loader.additions import Superseded, Takers
+from meshcut.runtime.loader.additions import MeshTooSmall, Superseded, Takers
 from meshcut.runtime.loader.outages import through_outages
 from meshcut.runtime.loader.program_file import read_program
 from meshcut.runtime.loader.remote_job import RemoteJob
@@ -334,6 +334,8 @@ def _load(source: JobSource) -> Job:
 
 
 def _cause_of(error: MeshcutError) -> Cause:
+    if isinstance(error, MeshTooSmall):
+        return Cause.MESH
     if isinstance(error, DataFault):
         return Cause.DATA
     return Cause.RULE if isinstance(error, BrokenRule) else Cause.ERROR

@@ -66,6 +66,8 @@ class Failures:
             return
         fields = {"step": step, "cause": fault.cause.name.lower(), "reason": fault.reason, "suspect": fault.suspect}
         self._effects.append(s.Record("failure", fields))
+        if fault.cause is Cause.MESH:
+            return
         may_wait, is_the_jobs = not self._retries.count(Cause.ERROR), fault.cause in (Cause.ERROR, Cause.DATA)
         holders = {rank: one.status.machine for one in self._membership.working for rank in one.ranks}
         has_moved = any(rank == fault.suspect and holders.get(rank, name) != name for rank, name in ran_on.items())

@@ -74,7 +74,9 @@ class Gathering:
         # By now every surviving worker has reported what it saw, so the root cause of the last failure is known.
         if failure := self._failures.take_unhandled(lead.state, lead.generation):
             ran_on, lead.state = lead.state.machine_of if lead.state else {}, None
-            self._training.interval.failures += failure[0].cause is not Cause.MOVE
+            self._training.interval.failures += failure[0].cause not in (Cause.MOVE, Cause.MESH)
+            if failure[0].cause is Cause.MESH:
+                self._training.resizing.rule_out_present_size()
             yield from self._failures.judge(lead.now, *failure, lead.config.last_step, ran_on)
             yield ReviewAgain()
             return

@@ -122,6 +122,8 @@ class Resizing:
         """The size of the run's own mesh, and of the one that it goes on with unless there is a reason to change."""
         self._attendance = Attendance(now, membership, self._whole)
         self._smaller = s.SmallerPlans()
+        self._too_few = 0
+        """The size of the largest of the smaller meshes that could not take some batch."""
         self._reported: tuple[Resize, ...] = ()
         self._reported_batch = self.plan.batch
         self._now = now
@@ -141,6 +143,10 @@ class Resizing:
     def offer(self, plans: s.SmallerPlans) -> None:
         """Takes the plans for smaller meshes that have been certified so far."""
         self._smaller = plans
+
+    def rule_out_present_size(self) -> None:
+        """Gives up the smaller mesh that the run has had last, and all that are smaller still."""
+        self._too_few = max(self._too_few, min(self._workers, self._whole - 1))
 
     def watch(self, now: float) -> None:
         """Looks at the machines. Call it once a tick."""
@@ -250,11 +256,14 @@ class Resizing:
 
     def _ready(self, step: int) -> list[Plan]:
         whole = self._scheduled_after(step)
-        smaller = (plan for plan in self._smaller.ready if plan.workers >= self._membership.fewest)
+        smaller = (
+            plan for plan in self._smaller.ready if plan.workers >= max(self._membership.fewest, self._too_few + 1)
+        )
         return [whole, *(plan for plan in smaller if plan.after == whole.after)]
 
     def _pending(self, step: int) -> list[int]:
-        return [workers for after, workers in self._smaller.pending if after == self._scheduled_after(step).after]
+        first = self._scheduled_after(step).after
+        return [workers for after, workers in self._smaller.pending if after == first and workers > self._too_few]
 
     def _present(self, step: int) -> Plan | None:
         return next((plan for plan in self._ready(step) if plan.workers == self._workers), None)

@@ -26,6 +26,8 @@ class Cause(enum.IntEnum):
     DIVERGENCE = enum.auto()
     CORRUPTION = enum.auto()
     """A worker is known to have computed wrongly, and its machine is barred."""
+    MESH = enum.auto()
+    """A smaller mesh cannot take the shapes of a batch. The run waits for a larger one."""
     ERROR = enum.auto()
     DATA = enum.auto()
     """The data cannot make a batch, and trying again would not help."""
