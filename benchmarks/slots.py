@@ -2,11 +2,12 @@
 
     python benchmarks/slots.py [--command OTHER/bin/meshcut] [--engine jax] [--jobs short,adam,...] [--faults 4]
 
-Four workers share one machine. It prints the mean step, saves and slots included, and then the seconds lost to each
+Four workers share one machine. It prints the mean and the median step, and then the seconds lost to each
 kill: the time between the last step before it and the next new one, less a step. Run it for two builds in turn.
 """
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -91,8 +92,9 @@ def measure(run: Run, seconds: float, faults: int) -> str:
             time.sleep(0.2)
         last = [event for event in run.events("step") if event["time"] < resumes[0]["time"]][-1]
         lost_s[victim].append(run.step_after(last["step"])["time"] - last["time"] - step_s)
-    losses = (f"{victim} {statistics.mean(each):.1f} s" for victim, each in lost_s.items() if each)
-    return ", ".join([f"step {1000 * step_s:.3f} ms", *losses])
+    losses = (f"{victim} {' '.join(f'{one:.1f}' for one in each)} s" for victim, each in lost_s.items() if each)
+    median_s = statistics.median(after["time"] - before["time"] for before, after in itertools.pairwise(steps))
+    return ", ".join([f"mean step {1000 * step_s:.3f} ms", f"median {1000 * median_s:.3f} ms", *losses])
 
 
 def main() -> None:
