@@ -119,8 +119,8 @@ class AgentProcess(Process):
                 child.later(LOOPBACK_S, child.hang_up)
             case s.Kill(number) if child := self.children.get(number):
                 child.kill()
-            case s.FreeSlots(number):
-                del self.slot_files[str(number)]
+            case s.FreeSlots(file):
+                del self.slot_files[file]
             case s.Record(name, fields):
                 self.world.record(name, fields)
             case s.FetchProgram(index) if self.machine.blocked_stage != "fetch":

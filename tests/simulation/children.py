@@ -182,6 +182,7 @@ class WorkerProcess(ChildProcess):
         """Whether it will leave out its message in its next step."""
         self._joined_at = self._alarm_at = 0.0
         self._waits_since: float | None = None
+        self._join: m.Join | None = None
         self._requests: list[m.Load | m.Join] = []
         self._shards = self.machine.open_shards()
         self._snapshot = np.zeros(1, np.uint32)

@@ -167,8 +167,10 @@ class Oracle:
         agent.later(0, self._count_slots, agent)
 
     def _count_slots(self, agent: "AgentProcess") -> None:
-        ranked = {worker._join.slot_file for worker in agent.workers if worker.generation}
-        idle = {str(worker.number) for worker in agent.workers} - ranked
+        given = {worker: worker._join.slot_file for worker in agent.workers if worker._join and worker._join.slot_file}
+        if len(set(given.values())) < len(given):
+            raise Violation("slots", f"two workers of {agent.name} may write one file")
+        idle = {file for worker, file in given.items() if not worker.generation}
         if len({name for name, file in agent.slot_files.items() if file} - idle) > agent.machine.slots:
             raise Violation("memory", f"{agent.name} has more slots than its plan counts")
 

@@ -63,6 +63,16 @@ def test_a_fault_repeats_no_reported_step(fault, survives_abort, copies):
         assert world.open_log().checkpoint(40).commit.data.chain.last == 40
 
 
+@pytest.mark.parametrize(("fault", "is_taken_over"), [("worker killed", True), ("worker paused", False)])
+def test_a_new_worker_takes_over_the_file_of_one_that_has_exited(fault, is_taken_over):
+    with with_slots() as world:
+        reach(world, 7)
+        file = world.worker(3)._join.slot_file
+        assert resumed_after(world, FAULTS[fault]) == 7
+        heir = next(worker for worker in world.running_workers() if worker.rank == 3 and not worker.pauses)
+        assert (heir._join.slot_file == file) == is_taken_over
+
+
 def test_a_lone_coordinator_that_is_restarted_takes_over_the_kept_step():
     with with_slots() as world:
         reach(world, 7)
@@ -268,7 +278,10 @@ BUGS = {
         (MachineSlots, "allot", "- {label.index for label in self._labels.values()}", ""),
         "slots",
     ),
-    "a file is freed with its worker": ((MachineSlots, "sweep", "if self._files[child] not in named", ""), "slots"),
+    "a file is freed with its worker": (
+        (MachineSlots, "sweep", "if self._owners[child].file not in named", ""),
+        "slots",
+    ),
     "a rescue reports steps before its commit": (
         (GenerationState, "take_finished", "if self.rescue:", "if False:"),
         "resume",

@@ -18,7 +18,7 @@ from meshcut.backends.interface import BuildingBackend, HeldBytes, MemoryBounds
 from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh
 
-LARGEST_PAGE_BYTES = 64 << 10
+PAGE_BYTES = 4 << 10
 """A file in memory is rounded up to whole pages."""
 SLOT_WINDOW_BYTES = 2 << 20
 """How much of its slots a worker has resident at a time (native/slots/slot_file.h)."""
@@ -52,7 +52,7 @@ def slot_bytes(executables: Mapping[str, Executable], target: Target, peak_bytes
     """
     if "step" not in executables:
         return 0
-    needed_bytes = _slots_content_bytes(executables) + LARGEST_PAGE_BYTES
+    needed_bytes = _slots_content_bytes(executables) + PAGE_BYTES
     return needed_bytes if target.accelerator or cap_bytes is None or peak_bytes + needed_bytes <= cap_bytes else 0
 
 

@@ -38,7 +38,7 @@ class Children:
         self._sockets: dict[int, asyncio.Task[rpc.Channel]] = {}
         self._workers: set[int] = set()
         self._has_slots = has_slots
-        self._slot_files: dict[int, processes.MemoryFile] = {}
+        self._slot_files: dict[str, processes.MemoryFile] = {}
         self._stop_signals = 0
 
     def workers(self) -> dict[int, rpc.Channel]:
@@ -63,8 +63,8 @@ class Children:
                 self._channels[child].close()
             case s.Kill(child):
                 self.forks.kill(child)
-            case s.FreeSlots(child):
-                in_background(functools.partial(_free, self._slot_files.pop(child)), "free-slots")
+            case s.FreeSlots(file):
+                in_background(functools.partial(_free, self._slot_files.pop(file)), "free-slots")
 
     def close(self) -> None:
         """Ends the server and every child."""
@@ -95,8 +95,8 @@ class Children:
         signals_before = 0 if child in self._workers else self._count_stop_signals()
         slot_file = ""
         if self._has_slots and child in self._workers:
-            self._slot_files[child] = processes.MemoryFile("slots")
-            slot_file = self._slot_files[child].path
+            file = processes.MemoryFile("slots")
+            slot_file, self._slot_files[file.path] = file.path, file
         self._service.feed(s.ChildStarted(child, pid, slot_file))
         async for message in channel:
             if isinstance(message, Traced):

@@ -26,6 +26,15 @@ class _Label:
     fill_s: float = 0.0
 
 
+@dataclass
+class _Owner:
+    """A worker that is alive, or whose slots are still needed."""
+
+    file: str
+    has_opened: bool = False
+    has_exited: bool = False
+
+
 class MachineSlots:
     """The agent's policy for its slots. It appends to the agent's `effects`."""
 
@@ -34,8 +43,7 @@ class MachineSlots:
         self._kept: m.Kept | None = None
         self._labels: dict[Save, _Label] = {}
         self._ranks: tuple[int, ...] = ()
-        self._files: dict[int, str] = {}
-        """The file of each worker that is alive, or whose slots are still needed."""
+        self._owners: dict[int, _Owner] = {}
         self._fill_s: deque[float] = deque(maxlen=3)
         """The last few times that filling took. It is empty if the machine has no slots."""
 
@@ -52,11 +60,25 @@ class MachineSlots:
     def add_file(self, child: int, file: str) -> None:
         """Notes the file that a new worker will fill."""
         if file:
-            self._files[child] = file
+            self._owners[child] = _Owner(file)
 
-    def file_of(self, child: int) -> str:
-        """Returns that file, or "" if the worker is to fill none."""
-        return self._files.get(child, "") if self._fill_s else ""
+    def exited(self, child: int) -> None:
+        """Notes that a process has ended, and so can write no more."""
+        if child in self._owners:
+            self._owners[child].has_exited = True
+
+    def give_file(self, child: int, rescued: m.Slot | None) -> str:
+        """Returns the file that a worker is to fill, or "" if none.
+
+        A new worker that begins from a dead one's slot takes that file for its own, since the pages are there already.
+        """
+        if not (self._fill_s and (heir := self._owners.get(child))):
+            return ""
+        dead = next((one for one in self._owners.values() if rescued and one.file == rescued.file), None)
+        if dead and dead.has_exited and not heir.has_opened:
+            heir.file, dead.file = dead.file, heir.file
+        heir.has_opened = True
+        return heir.file
 
     def offer(self, is_running: bool) -> m.SlotOffer:
         """Returns the `Status.slot_offer`."""
@@ -90,7 +112,7 @@ class MachineSlots:
         wanted = [Save(progress.generation, step) for step in progress.grant.keeps]
         needed = {*wanted, self._kept.save if self._kept else None}
         self._labels = {save: label for save, label in self._labels.items() if save in needed}
-        # Until a rescue is committed, a dead worker's file takes the memory that its successor's would.
+        # Until a rescue is committed, a paused worker's file takes the memory that its successor's would.
         if self._fill_s and not progress.is_rescuing:
             free = sorted(set(range(SLOTS)) - {label.index for label in self._labels.values()})
             waiting = [save for save in wanted if save not in self._labels and save.step > progress.finished]
@@ -102,15 +124,14 @@ class MachineSlots:
         label = self._labels.get(Save(report.generation, report.step))
         if label is None or label.index != report.index:
             return
-        label.filled[rank] = m.Slot(self._files[child], report.index, report.hash)
+        label.filled[rank] = m.Slot(self._owners[child].file, report.index, report.hash)
         label.fill_s = max(label.fill_s, report.took_s)
         if len(label.filled) == len(self._ranks):
             self._fill_s.append(label.fill_s)
 
     def sweep(self, children: Collection[int]) -> None:
         """Frees the files of the workers that are gone, once no label names them."""
-        if gone := self._files.keys() - children:
+        if gone := self._owners.keys() - children:
             named = {slot.file for label in self._labels.values() for slot in label.filled.values()}
-            for child in sorted(child for child in gone if self._files[child] not in named):
-                del self._files[child]
-                self._effects.append(s.FreeSlots(child))
+            for child in sorted(child for child in gone if self._owners[child].file not in named):
+                self._effects.append(s.FreeSlots(self._owners.pop(child).file))

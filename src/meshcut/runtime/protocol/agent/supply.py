@@ -39,7 +39,7 @@ class Supply:
         for rank, child in self._processes.by_rank.items():
             child.enter(now, State.RUNNING)
             child.finish(now, progress.start.step - 1)  # It has yet to get that step's state.
-            slots = self._slots.file_of(child.id), rescued.get(rank)
+            slots = self._slots.give_file(child.id, rescued.get(rank)), rescued.get(rank)
             self._effects.append(s.ToChild(child.id, m.Join(rank, progress.start, lease, progress.ranks, *slots)))
 
     def end(self, now: float, progress: MachineProgress, limit_s: float) -> None:

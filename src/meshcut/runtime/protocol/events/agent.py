@@ -203,9 +203,9 @@ class Kill(Effect, frozen=True):
 
 
 class FreeSlots(Effect, frozen=True):
-    """Free the file of slots that a child had."""
+    """Free a file of slots."""
 
-    child: int
+    file: str
 
 
 class Replicate(Effect, frozen=True):

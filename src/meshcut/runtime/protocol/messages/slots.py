@@ -13,8 +13,8 @@ but commits. If any rank lacks its slot, or the slot fails its hash, all ranks g
 
 The simulator asserts these invariants (tests/simulation/oracle.py):
 
-1. A slot of the kept step is never written. Only one process ever writes a file, so a worker that wakes late spoils
-   nothing of its successor's.
+1. A slot of the kept step is never written. A file passes to another worker only once its first has exited, so a
+   worker that wakes late spoils nothing of its successor's.
 2. A rescue commits the bits of one step on every rank, with the batches and the NaNs that this step had.
 3. Nothing is rescued after a fault that casts doubt on the state, or across a new command or a rollback.
 
