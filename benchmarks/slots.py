@@ -43,7 +43,7 @@ def build(mesh: dict[str, int], name: str = "short") -> Any:
     def step(state: dict[str, jax.Array], phase: jax.Array) -> tuple[dict[str, jax.Array], dict[str, jax.Array]]:
         x = (jnp.arange(float(batch_rows))[:, None] * phase + jnp.arange(4000.0)) % 7 / 7
         loss, grad = jax.value_and_grad(lambda w: jnp.mean((jnp.tanh(x @ w.T) - 0.5) ** 2))(state["w"])
-        m, v = 0.9 * state["m"] + 0.1 * grad + 1e-9, 0.99 * state["v"] + 0.01 * grad * grad + 1e-12
+        m, v = 0.9 * state["m"] + 0.1 * grad, 0.99 * state["v"] + 0.01 * grad * grad
         return {"w": state["w"] - 1e-4 * m / (jnp.sqrt(v) + 1e-8), "m": m, "v": v}, {"loss": loss}
 
     return meshcut.Job(mesh, init, lambda n: np.float32(n % 97), step, {"w|m|v": jax.sharding.PartitionSpec("data")})
@@ -54,7 +54,8 @@ class Run:
 
     def __init__(self, command: str, engine: str, name: str, folder: str) -> None:
         flags = f"--mesh=data=4 --steps=100000000 --keep=1 --engine={engine} --set=name={name} --run-dir={folder}/run"
-        self.process = subprocess.Popen([command, "train", __file__, *flags.split()], stderr=subprocess.DEVNULL)
+        quiet = subprocess.DEVNULL
+        self.process = subprocess.Popen([command, "train", __file__, *flags.split()], stdout=quiet, stderr=quiet)
         self._path, self._offset = Path(folder, "run", "events.jsonl"), 0
         self._events: list[Event] = []
 
@@ -77,7 +78,7 @@ class Run:
         return later[0]
 
 
-def measure(run: Run, seconds: float, faults: int) -> str:
+def measure(run: Run, seconds: float, faults: int, gap_s: float) -> str:
     """Lets a run go undisturbed, then kills its workers and its coordinator in turn, and returns the figures."""
     began = run.step_after(1)["time"] + WARM_UP_S
     time.sleep(WARM_UP_S + seconds)
@@ -85,7 +86,7 @@ def measure(run: Run, seconds: float, faults: int) -> str:
     step_s = (steps[-1]["time"] - steps[0]["time"]) / (len(steps) - 1)
     lost_s: dict[str, list[float]] = {"worker": [], "coordinator": []}
     for _, victim in zip(range(faults), [*lost_s] * faults, strict=False):
-        time.sleep(random.uniform(5, 25))
+        time.sleep(random.uniform(5, gap_s))
         os.kill(run.events(f"{victim}_started")[-1]["pid"], signal.SIGKILL)
         killed = time.time()
         while not (resumes := run.events("resume", killed)):
@@ -105,12 +106,14 @@ def main() -> None:
     parser.add_argument("--jobs", default=",".join(JOBS))
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--faults", type=int, default=0)
+    parser.add_argument("--gap", type=float, default=25, help="the most seconds between a recovery and the next kill")
     arguments = parser.parse_args()
     for name in arguments.jobs.split(","):
         with tempfile.TemporaryDirectory() as folder:
             run = Run(arguments.command, arguments.engine, name, folder)
             try:
-                print(f"{arguments.engine} {name}: {measure(run, arguments.seconds, arguments.faults)}", flush=True)
+                figures = measure(run, arguments.seconds, arguments.faults, arguments.gap)
+                print(f"{arguments.engine} {name}: {figures}", flush=True)
             finally:
                 run.process.terminate()
                 run.process.wait()
