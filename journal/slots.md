@@ -16,25 +16,18 @@ The price is one save. A window of steps runs meanwhile, and their events wait. 
 away before it grants the write. That logic is then in the state machine that the simulator runs. The hash is only a backstop.
 
 **Each worker has a file of its own.** A paused worker is replaced at once, but lives for up to a minute so that it can report its abort. Had it shared a file with its successor, it could have woken in the middle of a copy and spoiled a slot after
-its hash had been checked. The cost is that a new worker allocates its pages again, 0.27 s for each slot of 432 MB.
+its hash had been checked. A worker that has exited can do no such thing, so its successor takes over its file. That saves allocating the pages again, which took 0.11 to 0.26 s for each slot of 432 MB, and once over a second on a busy host.
 
-**The file is written with `pwrite`, and not mapped.** On one busy core, for 432 MB:
-
-| | Copy | Copy and hash, in pieces of 256 kB | The same in pieces of 64 MB |
-|---|--:|--:|--:|
-| `pwrite` | 190 ms | 213 ms | 295 ms |
-| A mapping | 130 ms | 157 ms | 207 ms |
-
-A mapping is a quarter quicker. But its pages count as the worker's, so `peak_bytes` would have grown by two states for every job, and a machine that runs out of pages kills a process that touches a mapping. A write just fails, and that step is not kept.
+**The copy is part of the search for NaNs.** See [below](#keeping-a-step-in-the-pass-that-looks-for-nans). The first version wrote the file with `pwrite`, and hashed each piece with XXH3.
 
 **A leader's successor gets the rest of the commit from the agents.** A commit holds the chain of batch hashes, the data's cursor and the counts of NaNs, which only the leader had. It sends them with each kept step. Each assignment renews or ends that record,
 and a successor believes only what its direct predecessor stood by. So a rollback, a new command or a leader that has seen a corruption all break the chain, with no case for any of them.
 
 **Only the loss of a process or a link is followed by a rescue.** A wrong bit often shows as a NaN, a deadlock or an error some steps later, and going back to the commit used to cure it. A rescue would have committed it instead.
 
-**The leader grants keeps as it grants saves,** from the measured time of a copy: 1.2% of the time, or Young's interval once the run has failed. Short steps are kept once in a window, since the older slot is freed by the next grant.
+**The leader grants keeps as it grants saves,** from the measured cost of a copy: 1.4% of the time, or Young's interval once the run has failed. Short steps are kept once in a window, since the older slot is freed by the next grant.
 
-## What it gains
+## What the first version gained
 
 Four machines of one worker, with 432 MB each, a spare and a standby, in network namespaces on an idle host. A step took 1.3 s on the native engine and 2.8 s on jax.
 Seconds lost to one kill, as the mean and the range of six, with the two builds run in turn:
@@ -53,9 +46,9 @@ Those runs counted the distance to the next keep from the last save, which left 
 and a commit every 19 or 24 steps, a fault then repeats 2.9 or 3.4 steps on average, where it repeated 4.3 or 4.0. That has not been measured on real workers.
 
 **That change was undone at first.** No real run had measured it, and with it the schedule of seed 493 never ends: a rank goes back and forth between a machine with a dead disk and one that the leader cannot reach.
-Undoing it only changes that seed's timing, and is no fix. The same faults still do that under 18 of 150 other seeds of the simulated world, and under none with no slots and no spoiled ones. The cause was [blame that fell on a spare](bugs/spare_is_blamed_for_the_machine_that_it_replaced.md).
+Undoing it only changes that seed's timing, and is no fix. The same faults still do that under 18 of 150 other seeds of the simulated world, and under none with no slots and no spoiled ones. The cause was [blame that fell on a spare](bugs/spare_is_blamed_for_the_machine_that_it_replaced.md), and keeps are now earned.
 
-## What it costs
+## What the first version cost
 
 `benchmarks/slots.py`, four runs of each build in turn, as the median and range of the mean step in ms:
 
@@ -72,24 +65,77 @@ Undoing it only changes that seed's timing, and is no fix. The same faults still
 Timed inside the workers on a busy host, copies took 0.2% of the time for `short`, 0.8 to 1.0% for `small`, 1.0 to 1.1% for `adam`, and 0.7 to 1.0% for `small` on jax.
 The first fill of each slot also allocates its pages, once in a worker's life, which the budget leaves out.
 
-## Writing in place: not reached
+## Keeping a step in the pass that looks for NaNs
 
-A step could write its new state straight into the other slot. Only [a prototype](slots/in_place.py) of one worker's step was built, in plain JAX. On one idle core, with 432 MB:
+A worker already read its whole state after every step, to count NaNs. So the question was how much a copy has to add to that. These are medians for 432 MB on one core of an Emerald Rapids, in a quiet minute:
 
-| Rows in a batch | The step, donating its state | A copy and its hash | The step, into a slot | Its hash |
-|--:|--:|--:|--:|--:|
-| 8 | 252 ms | 108 ms | 90 ms | 24 ms |
-| 192 | 519 ms | 105 ms | 357 ms | 23 ms |
+| Pass | Time |
+|---|--:|
+| Reading only, as the search for NaNs does: the floor | 35 ms |
+| `pwrite` into small pages, as at first; into huge ones | 115 ms; 89 ms |
+| XXH3 on top of that, from the cache | 18 ms |
+| Ordinary stores into a mapping, which first read each line | 106 ms |
+| Stores that bypass the cache, with prefetching | 45 ms |
+| The same, with only 2 MB mapped at a time: huge pages; small ones | 48 ms; 81 ms |
 
-The guess was that writing elsewhere would be a little slower, and an earlier trial of Adam alone had lost 5 to 16 ms. Here it is 160 ms *quicker*, because XLA copies two of the three leaves aside (288 MB) before it can update them in place.
-Plain JAX also takes fresh pages for those at each call, so the gap overstates what Meshcut's workers would gain. Still, **in place is probably the better design for dense training, and the only one that keeps every step of this job.** It needs:
+`native/slots` does the last, and sums each line while it is in a register. Each part by itself:
 
-- a second form of the step, since frozen leaves must not be written again, and a job with no room must still donate. The two forms must give the same bits, or be pinned by the run;
-- an allocator that puts XLA's results in the agent's file, and on GPUs a copy to the host beside the next step;
-- a third slot, or a wait for the leader after each step, since step n + 1 overwrites n - 1 before the leader has kept n;
-- a cheaper check than a hash of every step, which alone is 1.8% here.
+- **One pass.** A keep added 130 ms to a step, and now adds 20 to 25 ms on a busy host, where the whole pass takes 59 to 70 ms and the search alone 36 to 45 ms. The worker reports that difference, and the leader paces by it.
+- **A window of 2 MB.** A mapping had been rejected because its pages count as the worker's. Dropping each window after use costs 3 ms, and adds 2 MB to `process_bytes`. Pages are allocated beforehand, so a machine that has none refuses the keep and kills nobody.
+- **Huge pages.** Most kernels give files in memory none unless asked, by `MADV_COLLAPSE`. Where that fails the pass is slower, and fewer steps are kept.
+- **Fletcher's sums in place of XXH3.** They were guessed to be free, and cost 6 ms with AVX-512, or 14 ms with AVX2. They are also the hash of repeated steps and of the snapshot, where XXH3 took 55 ms and they take 40 to 48.
+- **A rescue's save writes the snapshot that the slot was read into,** which saves a copy of 0.1 s. A new leader no longer asks for a second save right behind it, for which the workers had waited 0.4 s.
 
-None of that touches the protocol but `SlotFilled`. Copies on a partner would need `Slot` to name a machine, and `Keeping.choose` to count them.
+`benchmarks/slots.py --jobs lab --faults 4` on an idle EPYC, three runs of each build in turn. Aborts had also become quicker by then, and jax still replaced every worker.
+
+| | Native | jax |
+|---|--:|--:|
+| Mean step of 0.2.0, ms | 997, 1,055, 1,215 | 2,185, 2,139, 2,413 |
+| Mean step now, ms | 1,111, 1,024, 1,217 | 2,422, 2,221, 2,395 |
+| Lost to a killed worker, s | 1.0, 3.0, 0.8, 1.4, 1.7, 1.0 | 2.8, 2.0, 1.1, 0.8, 4.6, 1.1 |
+| Lost to a killed coordinator, s | 1.5, 1.7, 1.2, 2.1, 1.1, 1.2 | 4.4, 0.4, 1.9, 2.3, 2.0, 2.4 |
+
+So a kill costs 1.5 s or 2.2 s on average, and **21 of 24 kills met the target of one step and 1.5 s.** The budget does not quite pay for every step of this job, so some kills repeat a finished one.
+**The limit of 1.5% on steps without faults is not shown.** The means are 2.6% and 4.5% above 0.2.0's, but one build's runs differ by 20%. It still rests on the budget, which follows the measured passes.
+
+What stands in the way now is the rescue's commit. It takes 2 s when four workers share a disk, and the first new step is reported only after it.
+
+## Writing in place lost
+
+[The patch](slots/in-place.patch) has real workers step among three slots. The step takes a second state, donated and unread, and XLA's pool hands out the slots' memory for it, so nothing is mapped over XLA's buffers. The digest was the same. It has no rescue, so it gives a lower bound on the cost.
+
+An earlier prototype had found it 160 ms *quicker* than a donating step, and this one too ran 7% more steps of the benchmark's job than copying did. **That was an artefact of the job.** Its two small constants made XLA compute Adam's moments twice, and so copy 288 MB aside.
+The decoder has no such copies, and `--xla_cpu_copy_insertion_use_region_analysis` removes them. Without the constants, and with every step kept:
+
+| One worker with 432 MB and a batch of 32 rows | The step | The pass after it | Together |
+|---|--:|--:|--:|
+| No step is kept | 194, 192, 197 | 35, 34, 36 | 229 |
+| Copying | 190, 195, 193 | 58, 61, 60 | 252 |
+| In place | 219, 238, 230 | 41, 44, 42 | 271 |
+
+These are ms of processor time on the busy Emerald Rapids, as the medians of three runs of each in turn. **Copying adds 23 ms, and writing in place 42.** By the clock on an EPYC, with four workers, the runs were too noisy to rank:
+copying added 55, 42 and 68 ms to the median step, and writing in place 76, -149 and 32. So it may yet win on processors that read much faster than they write.
+
+A store to another buffer first reads the line that it replaces, which an update in place has just read anyway. XLA's loops cannot bypass the cache, and the hash still needs its pass.
+In place would also need a second form of the step, pinned by the run, and would copy whole any leaf that a step changes sparsely. All three slots would count as the worker's memory, and GPUs would still need the copy.
+
+## Copies on a partner were not built
+
+[The data's path](slots/partner.py) alone takes 426 ms of processor time for 432 MB: 200 ms to send and 226 ms to receive, encrypted, on a busy host. A whole commit takes 480 ms.
+So on CPU workers a budget of 1% buys a copy every 43 s, and commits already come every 22 to 28 s. Both costs grow with the state, so no size changes that.
+
+A host with idle cores could afford it. But with a failure every 12 hours and commits by Young's formula, all repeated steps together are an estimated 0.24% of the lab's run, which is the most that it could gain.
+It would take two more states of memory and a port on every agent. So a machine that is lost or stays cut off still sends the run back to its latest commit.
+
+## Under `meshcut.open`
+
+A kept step is rescued only if the caller has its results, since nothing could make those again. The caller says so for each kept step, as it does for a commit.
+Its replay stays, for the same reasons as [a stop's](stopping.md#the-replay-that-is-left).
+
+## A cap that is nearly full
+
+The main job on 512 workers had no slots. Its cap leaves 2,328,272 bytes and two states take 2,279,680, but the plan had added a huge page for rounding. The file now ends in small pages, and just fits.
+That is luck: no plan is chosen for the slots' sake, so a job that needs rewrites to fit its cap on CPUs will often have none.
 
 ## What went wrong on the way
 

@@ -13,13 +13,14 @@ import sys
 import time
 
 from meshcut.rpc import bulk
+from meshcut.system.descriptors import memory_file
 
 ROUNDS = 7
 
 
 def slot(size: int) -> memoryview:
     """Returns a mapping of a file in memory that has its pages."""
-    file = os.memfd_create("slot")
+    file = memory_file("slot")
     os.posix_fallocate(file, 0, size)
     return memoryview(mmap.mmap(file, size, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE))
 

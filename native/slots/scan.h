@@ -1,7 +1,7 @@
 // One pass over an array that takes its checksum, looks for NaNs, and may copy it.
 //
-// A worker reads all of its state after each step anyway, to look for NaNs. One core reads so slowly that the sums are
-// free, and the copy adds about a third (journal/slots.md).
+// A worker reads all of its state after each step anyway, to look for NaNs. One core reads so slowly that the sums
+// and the copy add only about half to that (journal/slots.md).
 #pragma once
 
 #include <cstddef>

@@ -1,7 +1,7 @@
 """A worker's two slots, which are the halves of an in-memory file of its agent's (see protocol/messages/slots.py).
 
 One pass over the state copies it, hashes it and looks for NaNs (native/slots). The last has to be done after every step
-anyway, so keeping a step costs only a third of that pass (journal/slots.md).
+anyway, so keeping a step costs only about a third of that pass (journal/slots.md).
 """
 
 import itertools
