@@ -18,7 +18,7 @@ The mirror changed what every job sees, in order to help the few whose files are
 | Copy only modules, and compare outcomes | A late batch has no earlier outcome to compare with, so `sh tool.sh` and a late `open` would train an edit. Not built alone. It is rule 4. |
 | Copy only modules, and refuse every other changed file | This is the simplest, and gives the job no fiction at all. But editing `config.yaml` for the next run would end this one at its next fault. Not built alone. It is rule 3. |
 | Give Python the copy's text of every small file | A folder of small shards that is made anew would give old shards beside new ones. So only what the first build has read is given, and not from a folder that it has listed. |
-| Watch every file with inotify, all the time | The kernel does not say who has opened a file, so `cat config.yaml` would end a run. fanotify names only the listener's own process, and containers commonly forbid it. Not built. |
+| Watch every file with inotify, all the time | The kernel does not say who has opened a file, so `cat config.yaml` would end a run. fanotify names only the listener's own process, and containers commonly forbid it. It is used for the short watch alone. |
 | Compare the files that a program's command line names | `sh tool.sh` runs `inner.sh`. It is a guess. |
 | **In place. `open` and imports get the copy's text, and every other reader of a changed file is refused** | `open` and `stat` are still replaced, but only to be kind. A read that they miss is announced by Python, or seen by the kernel, and is refused. |
 
@@ -32,6 +32,9 @@ A process cannot tell, so it refuses a file that has changed during its own life
 - A Python that the job had started refused an edited script and exited with 2. The job ignored the exit code, and trained on. A refusal now reaches the process that runs the job.
 - Giving an old module to Python's loader would store its bytecode under the edited file's time, and so spoil the user's next run. Copied modules now have no bytecode. Other caches go by a file's time too, such as those of `datasets` and Numba, so `stat` tells the time of the text that `open` gives.
 - `tempfile.TemporaryFile(dir=".")` opens the folder for writing, which would have made the whole project the job's own.
+- The first watch took any process's read for the job's. Under the full test suite, reading the suite's own logs ended six fault scenarios in five minutes, and `tail -f train.log` would have done the same to a user.
+  Compiled code is now watched with fanotify, which names this process's own reads, and a file that is open only for writing counts as a log. Taking any file that has only grown for a log lost, since `echo lr=5 >> config` is an edit.
+  So did asking for a lease on the file, which NFS refuses for every file. A program's read still cannot be told from a stranger's.
 - We hoped to lose most of the package. Packing, the list of modules and the hand-over to launchers are needed by any design, and the refusals took back half of what the mirror's removal saved.
 
 ## What is given up

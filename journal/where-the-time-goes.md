@@ -88,3 +88,7 @@ and half is the plan: bubbles, recomputation, and traffic that nothing overlaps.
 4. **A kill** repeated two finished steps, which cost 4 of its 6.8 s.
 
 **Wrong guesses.** We expected a tail in starting and connecting, and there is none at this size. We also expected commits to show, and they take a worker 1 ms a step.
+
+## After the lobby, the tree and kept connections
+
+**The question.** Do those changes, and cheaper slots, shorten the start and the kill on the same 64 machines?

@@ -1,5 +1,6 @@
 """What a project's copy holds, and what a job gets when it reads or writes the project's files."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from meshcut.project import packing
 from meshcut.project.code import JobCode, Kind
 from meshcut.project.copy import Copy
 from meshcut.project.submitted import SubmittedCode
+from meshcut.system.file_reads import OwnReadWatch
 from tests.project.support import write
 
 
@@ -118,6 +120,38 @@ def test_any_other_reader_is_refused_a_changed_file_and_only_that(reader, tmp_pa
     assert not run_in_copy(ARE_REFUSED[reader], meanwhile="edit('rate', '1'), edit('settings.py', 'RATE = 1')").stderr
     done = run_in_copy(ARE_REFUSED[reader], meanwhile=EDITS)
     assert done.returncode and "has changed since" in done.stderr and (tmp_path / "rate").read_text() == "2"
+
+
+def has_fanotify():
+    try:
+        with contextlib.closing(OwnReadWatch()) as watch:
+            watch.add("job.py")
+    except OSError:
+        return False
+    return True
+
+
+def test_another_process_may_read_an_edited_file_while_the_job_is_built(tmp_path):
+    write(tmp_path, FILES)
+    if not has_fanotify():
+        pytest.skip("this kernel does not say which process has opened a file")
+    reader = "reader = subprocess.Popen('read go; cat rate', shell=True, stdin=subprocess.PIPE)"
+    done = run_in_copy("sys.modules['__main__'].reader.communicate(b'go')", reader, EDITS)
+    assert (done.stdout, done.stderr) == ("2", "")
+
+
+@pytest.mark.parametrize(("mode", "is_refused"), [("a", False), ("r+", True)])
+def test_a_log_that_is_still_being_written_may_be_read(mode, is_refused, tmp_path):
+    write(tmp_path, FILES | {"train.log": "step 1"})
+    meanwhile = f"log = open('train.log', {mode!r}); time.sleep(0.02); print('step 22', file=log, flush=True)"
+    done = run_in_copy("os.system('tail train.log')", meanwhile=meanwhile)
+    assert "step 22" in done.stdout and ("has changed since" in done.stderr) == is_refused == bool(done.returncode)
+
+
+def test_compiled_code_is_refused_a_change_where_the_kernel_names_no_reader(tmp_path):
+    write(tmp_path, FILES)
+    no_names = "from meshcut.project import watch; watch.OwnReadWatch = lambda: os.close(-1)"
+    assert "has changed since" in run_in_copy(ARE_REFUSED["compiled code"], no_names, EDITS).stderr
 
 
 def test_a_program_is_refused_any_change_if_the_kernel_cannot_watch(tmp_path):
