@@ -32,7 +32,7 @@ Times count from the first machine's launch. The shares are of all 512 cores, by
 |---|--:|--:|--:|--:|--:|--:|--:|--:|---|
 | The leader has the program | 43.5 | 43.5 | 43.5 | 1% | 1% | 0% | 0% | 98% | one core that plans |
 | Agents have started | 46.2 | 47.1 | 47.4 | 1% | 0% | 0% | 0% | 99% | their next try to reach the leader |
-| Workers have ranks | 50.1 | 50.7 | 50.9 | 6% | 10% | 0% | 1% | 83% | one process on each machine, which only now imports JAX |
+| Workers have ranks | 50.1 | 50.7 | 50.9 | 6% | 10% | 0% | 1% | 83% | the leader, which sends the program to each in turn |
 | Workers have connected | 53.1 | 53.2 | 53.3 | 25% | 13% | 0% | 1% | 61% | each other |
 | The state is initialised | 53.1 | 53.3 | 53.3 | 3% | 9% | 0% | 2% | 86% | |
 | The first step | 56.3 | 56.3 | 56.3 | 21% | 12% | 0% | 2% | 64% | each other |
@@ -53,7 +53,7 @@ Times count from the first machine's launch. The shares are of all 512 cores, by
 | Step 40 | 100.7 | | | 31% | 10% | 0% | 2% | 57% |
 | Its commit | 101.3 | | | 8% | 8% | 0% | 3% | 81% |
 
-The counters are measured. The last column of the first table is read from the code and the order of events. No phase has a long tail, since the last
+The counters are measured. The last column of the first table is inferred from the order of events. No phase has a long tail, since the last
 machine is at most 0.3 s behind the 90%. Collectives hide the tail inside the step, where it shows as waiting.
 
 ## Inside a step
@@ -84,11 +84,33 @@ and half is the plan: bubbles, recomputation, and traffic that nothing overlaps.
 1. **The step.** One schedule for the forward and the backward pass would remove the loss's barrier and the recomputation, and more laps would shrink the bubbles.
    Gathering and summing weights beside the ticks would hide up to 0.6 s. A slow machine can only be moved away from, which needs a spare.
 2. **Planning** takes 43 s on one core, while 511 are idle.
-3. **A warm start** does in turn what could overlap: 6.4 s of imports and tracing, 4.4 s of starting workers, and 2.5 s of connecting.
+3. **A warm start** does in turn what could overlap: 6.4 s of imports and tracing, 4.4 s of handing out the program, and 2.5 s of connecting.
 4. **A kill** repeated two finished steps, which cost 4 of its 6.8 s.
 
 **Wrong guesses.** We expected a tail in starting and connecting, and there is none at this size. We also expected commits to show, and they take a worker 1 ms a step.
+We first blamed the 4.4 s on importing JAX, but agents do that while they wait.
 
 ## After the lobby, the tree and kept connections
 
-**The question.** Do those changes, and cheaper slots, shorten the start and the kill on the same 64 machines?
+**The question.** Do those changes, and cheaper slots, shorten the start and the kill on 64 machines?
+
+These were other machines, so the two columns did not alternate, and each is one run. Their cores were twice as fast, at 89.7 TFLOP/s in all, and their hosts far busier.
+The code is 5684145a, but for a change to how files are watched. The runs took 49 core-hours. Their losses differ from the first machines' in a last bit, which we put down to the
+instruction set and did not check. The traced run and the one with a kill have equal digests at step 12.
+
+| Seconds, to the last machine | Before | After |
+|---|--:|--:|
+| Cold: the leader has the program | 43.5 | 32.2, on a faster core |
+| From there until all agents have started | 3.9 | 0.06 |
+| From there until all workers have ranks: cold; warm | 3.5; 4.2 | 2.2; 1.6 |
+| From there until they have connected, cold | 2.5 | 2.4 |
+| A warm start, to the end of step 1 | 15.3 | 10.8 |
+| A step: median; 90% | 1.99; 2.31 | 2.13; 3.02 |
+| The least that its arithmetic needs | 0.20 | 0.10 |
+| A traced step of the median worker: computing; waiting | 0.49; 1.82 | 0.28; 2.53 |
+| Processor time that the host took: median machine; worst | 0.8%; 26% | 4.4%; 25% |
+| From a kill to the resume; to the first new step | 0.13; 6.8 | 0.17; 9.0 |
+
+- **The start gained what was expected** from the lobby and the tree, and nothing in connecting.
+- **Cores that are twice as fast gained nothing.** So the step is set by waits: for the machine whose cores are taken away just then, and for the links. That is what stands in the way, and no change here touched it.
+- **The kill repeated three steps, because the job had no slots.** Its cap left 2.3 MB, and the plan counted a huge page on top of them. That is mended, but was not run again at this size.
