@@ -74,6 +74,13 @@ CASES = [
         ("attention+residual", "attention+residual+slots+hidden", "everything"),
     ),
     Case(
+        "PyTorch's Llama 8B, from Transformers, on 512",
+        "large/published.py --set name=llama-8b --set batch=1024 --set length=4096 --mesh data=512",
+        f"peer/expert_llama.py {FSDP} --set model=llama --set keep=",
+        ("q+k+v+residual", "q+k+v+residual+gate", "k+v+gate+up", "q+k+v+residual+gate+up"),
+        "torch",
+    ),
+    Case(
         "MaxText's Llama 8B on 512",
         "published/maxtext_decoder.py --set size=8b --mesh data=512",
         f"peer/expert_llama.py {FSDP} --set model=llama --set keep=",
