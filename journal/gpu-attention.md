@@ -46,9 +46,12 @@ Code that keeps the weights or their gradients in float32 gets them in two bfloa
 
 ## How it was tested without a GPU
 
-- It compiles to machine code for H100s under JAX 0.10.2 and 0.11.2, and `ptxas` serialises no matmul. Under JAX 0.10.2, heads of 128 spill 44 bytes a thread, heads of 64 and of 192 none, and heads of 256 with a cap 1.5 kB.
+- It compiles to machine code for H100s under JAX 0.10.2, 0.11.2 and 0.12.2, and `ptxas` serialises no matmul. Under JAX 0.10.2, heads of 128 spill 44 bytes a thread, heads of 64 and of 192 none, and heads of 256 with a cap 1.5 kB.
 - JAX's interpreter runs matmuls synchronously, and cannot run this kernel under JAX 0.10.2. Under 0.11.2 it agreed with the loop on one causal case, and found that the fetching warpgroup left barriers unobserved.
 - So `tests/support/hopper.py` emulates it, with every copy and matmul as late as the hardware may make them. It checks the arithmetic and the barriers' protocol. It knows nothing of layouts, swizzles or the compiler.
+
+JAX 0.12.2 at first broke both kernels, and only a trial by hand showed it, since the tests compile for GPUs under the oldest JAX alone. Its Mosaic refuses a store of partial sectors unless told otherwise.
+Its XLA refuses cuDNN's call without a GPU or the library, so the certifying compiler gives the call another name. On one module that gave the very bytes that 0.11.2 gives.
 
 That leaves real risk, which is why **a run tries each kernel before it relies on it.** The trial is a StableHLO module that is lowered with the step, so whoever runs it needs none of the compiler.
 It runs in a child process, because a wrong barrier hangs and a wrong address kills the CUDA context. It also reads cuDNN's real workspace, which is the one part of the memory bound that no compiler knows without a device.
@@ -61,5 +64,8 @@ From `benchmarks/gpu_floors.py`, in seconds. Only the kernel changed between the
 |---|--:|--:|--:|
 | 18B decoder, on 512 GPUs | 3.239 | 1.739 | 1.668 |
 | 1B decoder with sequences of 8,192 | 2.315 | 0.551 | 0.540 |
+
+With the other changes of 0.3.0 they are 1.727 and 0.543 s. **The 18B step misses our aim of matching tuned JAX.** Of its 0.243 s outside matmuls and attention, about 0.05 s are checksums of messages, and about as much
+goes to adding gradients in a fixed order in float32. JAX's sums happen inside NCCL, which this estimate counts as free.
 
 The planner prices cuDNN at the 353 TFLOP/s that [its deterministic mode once measured](first-gpu.md). The exact kernel is priced at 11/7 of the time of cuDNN's fastest mode, which is a guess.

@@ -11,11 +11,13 @@ from msgspec import structs
 
 from meshcut.backends.accelerator import cuda
 from meshcut.backends.accelerator.kernels import chosen, trials
+from meshcut.backends.accelerator.loaded import AcceleratorFunctions
 from meshcut.backends.executable import Trial
 from meshcut.compiler import Options, compile_function, kernel_trials
 from meshcut.compiler.plan_file import PlanFile
 from meshcut.errors import BadInput
 from meshcut.hardware.catalogue import TARGETS
+from meshcut.jax_compat import xla_client
 from meshcut.rules.attention import blockwise
 from meshcut.rules.attention.operation import Form
 
@@ -105,3 +107,15 @@ def test_the_plan_is_made_again_without_each_kernel_that_fails(replays, monkeypa
     assert "It is wrong. Meshcut plans without that kernel" in caplog.text
     with pytest.raises(BadInput, match="failed_kernels"):
         kernel_trials.with_tried_kernels(compile_with, options, may_replan=False)
+
+
+def test_a_worker_refuses_a_kernel_that_fails_a_trial_which_the_command_could_not_make():
+    def load(each):
+        call = structs.replace(blank.functions["call"], code=each.code, trials=(each,))
+        bundle = structs.replace(blank, functions={"call": call})
+        AcceleratorFunctions(bundle, trials.LocalDevice(xla_client.make_cpu_client(num_devices=1)), "cpu")
+
+    blank = compile_function(lambda x: x + 1, [jnp.ones(4)], {"x": 1}).bundle
+    load(trial())
+    with pytest.raises(BadInput, match="differs from plain operations"):
+        load(trial(lambda dk: -dk))

@@ -50,8 +50,7 @@ def test_no_number_of_microbatches_beats_the_default_plan_of_a_72b_decoder():
     assert default.timeline.seconds <= 1.05 * min(each.timeline.seconds for each in forced)
     assert default.predicted_s == pytest.approx(default.timeline.seconds, rel=0.05)
     spent = time_spent(default)
-    (reason,) = why_slow(default, spent)  # The attention's loop, which no plan can avoid.
-    assert spent.useful_s + spent.overhead_s > 0.6 * sum(spent) and "slow kernels" in reason
+    assert spent.useful_s > 0.6 * sum(spent) and not why_slow(default, spent)
 
 
 @sharing_work()

@@ -144,6 +144,7 @@ STAND_INS = {
     "wgmma": lambda *operands: _warpgroup().matmuls.append(operands),
     "wgmma_wait": _await_matmuls,
     "load": lambda ref, *_, **__: ref[...],
+    "store": lambda ref, array, **_: ref.__setitem__(..., array),
     "layout_cast": lambda array, _: array,
     "broadcasted_iota": lambda *arguments, layout: lax.broadcasted_iota(*arguments),
     "set_max_registers": lambda *_, **__: None,
@@ -161,7 +162,7 @@ _CONTROL = SimpleNamespace(
 def emulated():
     """In this context, the functions of hopper_attention.py and grouped.py run eagerly on the CPU."""
     with (
-        mock.patch.multiple(hopper_sweep.plgpu, **STAND_INS),
+        mock.patch.multiple(hopper_sweep.plgpu, create=True, **STAND_INS),
         mock.patch.object(hopper_sweep, "pl", _CONTROL),
         mock.patch.object(hopper_attention, "pl", _CONTROL),
         mock.patch.object(grouped, "pl", _CONTROL),

@@ -24,6 +24,16 @@ def load_in_layout(ref: Any, layout: Any, is_shared: bool = True) -> jax.Array:
     return mosaic_gpu.load(*arguments, layout=layout, optimized=is_shared)
 
 
+def store_from_registers(ref: Any, array: jax.Array) -> None:
+    """Stores an array of a Mosaic GPU kernel in the device's memory. JAX 0.12 must be told that any pattern will do."""
+    from jax.experimental.pallas import mosaic_gpu
+
+    if hasattr(mosaic_gpu, "store"):
+        mosaic_gpu.store(ref, array, optimized=False)
+    else:
+        ref[...] = array
+
+
 def written_refs(jaxpr: Jaxpr) -> set[Any]:
     """Returns those of a jaxpr's arguments that are refs to which it may write."""
     return {each.input for each in jaxpr.effects if isinstance(each, WriteEffect | AccumEffect)}

@@ -113,6 +113,8 @@ def cudnn_attention(operands: list[jax.Array], scale: float, is_causal: bool, wi
         "layout": cudnn.AttentionLayout.BTNH.value,
         "sliding_window_length": window,
     }
+    if "score_mod_name" in inspect.signature(cudnn._dot_product_attention_fwd_cuda_lowering).parameters:
+        params |= {"score_mod_name": None, "score_mod_jaxpr": None}
     arrays = *operands[:3], *[jax.numpy.zeros(0, operands[0].dtype)] * 7, *operands[3:]
     if len(operands) == 3:
         return list(cudnn._dot_product_attention_fwd_p.bind(*arrays, **params, is_training=True))

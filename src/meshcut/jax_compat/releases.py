@@ -51,5 +51,8 @@ HAS_LARGER_IMPORTS = jax.__version_info__ >= (0, 11)
 STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 11, 1)
 """Whether XLA keeps a device's slice of a closed-over array as a temporary, instead of fusing it into its user."""
 
+NEEDS_CUDNN_TO_COMPILE = jax.__version_info__ >= (0, 12)
+"""Whether XLA refuses a call of cuDNN's attention if it has neither a GPU nor that library."""
+
 KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
 """Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""

@@ -31,7 +31,7 @@ from meshcut.backends.mlir import operations, shape
 from meshcut.backends.xla_options import PINNED, XlaOptions, among, overlapped_if_possible
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.hardware.target import Target
-from meshcut.jax_compat import xla_client
+from meshcut.jax_compat import NEEDS_CUDNN_TO_COMPILE, xla_client
 from meshcut.system.threads import in_background
 
 PACKAGES = {"cuda": ("jax-cuda12-plugin", "jax-cuda13-plugin"), "tpu": ("libtpu",)}
@@ -217,6 +217,11 @@ def compile_in_child(
     described = msgspec.convert(target, Target)
     devices = described_devices(topology.topology_arguments(described, num_devices), num_devices)
     prepare_for(text)
+    if NEEDS_CUDNN_TO_COMPILE and b"__cudnn$fmha" in text:  # Under another name the call has the same buffers.
+        text, options = (
+            text.replace(b"__cudnn$fmha", b"mock__cudnn$fmha"),
+            options | {"xla_gpu_mock_custom_calls": True},
+        )
 
     def compile_whole() -> tuple[int, str]:
         settings = compile_options(devices, options | ({"xla_dump_to": dump} if dump else {}))

@@ -146,6 +146,8 @@ class Reader:
                 return Formula() - operand(0)
             case "mul" | "square":
                 return operand(0) * operand(-1)
+            case "one_minus_square":
+                return Formula.of() - operand(0) * operand(0)
             case "div" if not operand(0).terms:  # The gradient of a maximum is divided among its ties.
                 return Formula()
             case "div" if operand(1).is_positive:

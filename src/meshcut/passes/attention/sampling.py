@@ -41,6 +41,7 @@ ELEMENTWISE: dict[str, Callable[..., Any]] = {
     "sqrt": np.sqrt,
     "rsqrt": lambda x: 1 / np.sqrt(x),
     "square": np.square,
+    "one_minus_square": lambda x: 1 - x * x,
     "is_finite": np.isfinite,
     "eq": np.equal,
     "ne": np.not_equal,

@@ -32,7 +32,7 @@ from meshcut.backends.accelerator.kernels.hopper_sweep import (
     Warpgroup,
     launch,
 )
-from meshcut.jax_compat import load_in_layout
+from meshcut.jax_compat import load_in_layout, store_from_registers
 from meshcut.rules.attention.operation import Form
 
 Array = jax.Array
@@ -275,9 +275,9 @@ def _forward(scores: _Scores, group: Warpgroup, given: Any, results: Sequence[Re
 
     mixed, top, total = _with_sums(add_up, out.shape[-1])
     divisor = jnp.where(total == 0, 1.0, total) if scores.form.zeroes_empty_rows else total
-    place.of(out)[...] = (mixed * _spread(1 / divisor, mixed.shape)).astype(out.dtype)
+    store_from_registers(place.of(out), (mixed * _spread(1 / divisor, mixed.shape)).astype(out.dtype))
     for ref, statistic in zip(statistics, (top, total), strict=True):
-        place.of_statistic(ref)[...] = statistic
+        store_from_registers(place.of_statistic(ref), statistic)
 
 
 def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequence[Ref]) -> None:
@@ -294,7 +294,7 @@ def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequenc
     total = jnp.where(total == 0, load_in_layout(place.of_statistic(empty_totals), PER_ROW, False), total)
     rows = top, jnp.log(total) * _LOG2E, weighted / total
     for ref, statistic in zip(statistics, rows, strict=True):
-        place.of_statistic(ref)[...] = statistic
+        store_from_registers(place.of_statistic(ref), statistic)
 
     def add_up(sums: Ref) -> Any:
         def step(block: Block, _: None) -> None:
@@ -311,7 +311,7 @@ def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequenc
         group.sweep(1, step, None)
         return sums[...] * scores.form.scale
 
-    place.of(dq)[...] = _with_sums(add_up, dq.shape[-1]).astype(dq.dtype)
+    store_from_registers(place.of(dq), _with_sums(add_up, dq.shape[-1]).astype(dq.dtype))
 
 
 def _for_keys(
@@ -341,4 +341,4 @@ def _for_keys(
         return [each[...] * scores.form.scale if name == "dk" else each[...] for name, each in sums.items()]
 
     for ref, total in zip(results, _with_sums(add_up, *(ref.shape[-1] for ref in results)), strict=True):
-        group.place.of(ref)[...] = total.astype(ref.dtype)
+        store_from_registers(group.place.of(ref), total.astype(ref.dtype))

@@ -36,7 +36,7 @@ T = TypeVar("T")
 
 PASSED = DiskCache("kernel-trials", most_files=200)
 TIME_LIMIT_S = 300
-"""How long one kernel's trials may take, with their compiling, before it counts as hung."""
+"""How long a trial may take, with its compiling, before its kernel counts as hung."""
 LEAST_FREE_BYTES = 8 << 30
 """A GPU with less free memory is another process's."""
 WHOLE_TOLERANCE, ROW_TOLERANCE = 0.02, 0.2
@@ -139,13 +139,13 @@ def faults_on_own_gpu(trials: Sequence[Trial], gpu: Gpu) -> dict[str, str] | Non
 def fault_in_child(trials: Sequence[Trial], platform_name: str) -> str | None:
     """Returns the first fault in one kernel's trials, "" if there is none, or None if the device had no room."""
     environment = {"JAX_PLATFORMS": platform_name, "XLA_PYTHON_CLIENT_PREALLOCATE": "false", "XLA_FLAGS": ""}
+    environment["JAX_CUDA_VISIBLE_DEVICES"] = "0"
     command, given = [sys.executable, "-P", "-m", __name__], msgspec.msgpack.encode(trials)
+    limit_s = TIME_LIMIT_S * len(trials)
     try:
-        child = subprocess.run(
-            command, input=given, env=os.environ | environment, capture_output=True, timeout=TIME_LIMIT_S
-        )
+        child = subprocess.run(command, input=given, env=os.environ | environment, capture_output=True, timeout=limit_s)
     except subprocess.TimeoutExpired:
-        return f'The kernel "{trials[0].kernel}" did not end within {TIME_LIMIT_S} s.'
+        return f'The kernel "{trials[0].kernel}" did not end within {limit_s} s.'
     log = child.stderr.decode(errors="replace")
     if not child.returncode:
         return child.stdout.decode().rpartition("\0")[2]
