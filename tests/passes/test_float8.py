@@ -2,6 +2,7 @@
 
 import re
 
+import jax
 import jax.numpy as jnp
 import pytest
 
@@ -13,7 +14,7 @@ from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_job
 from meshcut.hardware.catalogue import TARGETS
 from meshcut.job import JobSpec, load_job
-from meshcut.passes import MultiplyInFloat8
+from meshcut.passes import MultiplyInFloat8, RematerializeScans
 from meshcut.planner.memory_budget import QUICK
 from meshcut.sharding import Mesh
 from meshcut.spmd.printer import print_program
@@ -75,3 +76,22 @@ def test_weights_are_gathered_in_8_bits_and_the_step_is_shorter():
     ]
     assert gathers and not any(re.search(r"bf16\[(4096|14336)[^,]*, \d{4}", line) for line in gathers)
     assert narrow.timeline.seconds < 0.9 * wide.timeline.seconds
+
+
+def test_layers_whose_gradients_are_scaled_by_their_maxima_can_be_recomputed(monkeypatch):
+    """torchao's scales are no powers of two, and it clamps. Neither makes a gradient an activation."""
+    monkeypatch.syspath_prepend(EXAMPLES)
+    import float8
+
+    def quantize(x, dtype, axis):
+        most = float(jnp.finfo(dtype).max)
+        return jnp.clip(x / (scale := jnp.abs(x).max() / most), -most, most).astype(dtype), scale
+
+    def layer(x, w):
+        return x + float8.matmul(jax.nn.silu(float8.matmul(x, w, "tensor")), w.T, "tensor"), None
+
+    monkeypatch.setattr(float8, "quantize", quantize)
+    function = jax.grad(lambda weights, x: jax.lax.scan(layer, x, weights)[0].sum())
+    variant = as_written(function, draw(4, 16, 32), draw(64, 16)).then(MultiplyInFloat8())
+    forward = next(op for op in variant.then(RematerializeScans((0,))).graph.ops if op.name == "scan")
+    assert [row.shape for row, _ in forward.outputs if row.rank] == [(64, 16)]

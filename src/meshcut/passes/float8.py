@@ -28,7 +28,7 @@ from meshcut.passes.floats.float_flow import FloatFlow
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.tracing import instantiate, trace
 from meshcut.rules.ops.elementwise import QUANTIZE
-from meshcut.rules.rounding import is_float, is_in_place, multiplies_matrices, only_moves, outcomes_of
+from meshcut.rules.rounding import is_float, multiplies_matrices, only_moves, outcomes_of
 
 MOST_PLACES = 3
 
@@ -103,10 +103,14 @@ def _quantize_weights_ahead(graph: Region, casts: set[Op]) -> set[Op]:
             hoisted.update(ahead)
             weights.update(value for each in ahead for value in each.results)
             bypass_unchanged_stacks(graph)
-        elif op.primitive and is_in_place(op) and weights.issuperset(_variables(op)):
+        elif _is_light(op) and weights.issuperset(_variables(op)):
             weights.update(op.results)
     remove_dead_code(graph)
     return hoisted
+
+
+def _is_light(op: Op) -> bool:
+    return op.primitive is not None and not multiplies_matrices(op)
 
 
 def _variables(op: Op) -> list[Value]:
@@ -116,9 +120,10 @@ def _variables(op: Op) -> list[Value]:
 def _hoist(scan: Scan, weights: set[Value], casts: set[Op]) -> list[Op]:
     """Returns the operations that do for all rows at once what the body did to its weights on the way to the casts."""
     stacks = {row: stack for stack, row in scan.inputs if stack in weights}
-    own, needed, moved = set(stacks), set[Value](), list[Op]()
+    scalars = {param: operand for operand, param in scan.consts if operand in weights and not operand.rank}
+    own, needed, moved = {*stacks, *scalars}, set[Value](), list[Op]()
     for op in scan.body.ops:
-        if op.primitive and not multiplies_matrices(op) and own.issuperset(_variables(op)):
+        if _is_light(op) and own.issuperset(_variables(op)):
             own.update(op.results)
     for op in reversed(scan.body.ops):
         if own.issuperset(op.results) and (op in casts or not needed.isdisjoint(op.results)):
@@ -128,8 +133,11 @@ def _hoist(scan: Scan, weights: set[Value], casts: set[Op]) -> list[Op]:
         return []
     users, gone = scan.body.users(), set(moved)
     read = [value for op in moved for value in op.results if not gone.issuperset(users.get(value, ()))]
-    operands, ahead = [stacks[row] for row in rows], list[Op]()
-    code = trace(jax.vmap(partial(evaluate, Region(rows, moved, read))), [each.type for each in operands])
+    operands, ahead = [*(stacks[row] for row in rows), *scalars.values()], list[Op]()
+    axes = (0,) * len(rows) + (None,) * len(scalars)
+    for_all_rows = jax.vmap(partial(evaluate, Region([*rows, *scalars], moved, read)), axes)
+    with jax.enable_x64():  # The types are settled, and torchao's scales have 64 bits.
+        code = trace(for_all_rows, [each.type for each in operands])
     results = instantiate(code, operands, moved[-1].source, ahead, origin=object())
     scan.body.ops = [op for op in scan.body.ops if op not in gone]
     scan.rewire(inputs=[*scan.inputs, *map(Input, results, read)])
@@ -143,8 +151,7 @@ def _merge_equal_quantizers(region: Region, hoisted: set[Op]) -> None:
     """
     needed, on_the_way = set[Value](), set[Op]()
     for op in reversed(region.ops):
-        is_light = op.primitive is not None and not multiplies_matrices(op)
-        if op.name == QUANTIZE or (is_light and not needed.isdisjoint(op.results)):
+        if op.name == QUANTIZE or (_is_light(op) and not needed.isdisjoint(op.results)):
             on_the_way.add(op)
             needed.update(op.operands)
     earliest: dict[Hashable, Op] = {}

@@ -20,12 +20,12 @@ A small array, such as one number for each example, is cheap to store, so these 
 a product that a sum reads, as in `h - h @ projection` with `h = a * b`, since only the matmul would see it rounded.
 """
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from functools import cached_property
 
 from meshcut.ir import Op, Value
 from meshcut.passes.floats.float_flow import FloatFlow
-from meshcut.rules.ops.elementwise import ROUND_TERMS
+from meshcut.rules.ops.elementwise import QUANTIZE, ROUND_TERMS
 from meshcut.rules.rounding import (
     Arithmetic,
     arithmetic_of,
@@ -50,6 +50,7 @@ _DERIVATIVES = {"add_any", "attention_backward", "conv_general_dilated", "div", 
 _EXTREMES = {"abs", "clamp", "cummax", "cummin", "max", "min", "reduce_max", "reduce_min", "sort", "top_k"}
 _EXTREMES |= {"reduce_window_max", "reduce_window_min", "scatter-max", "scatter-min"}
 """The operations that are exact, but not linear."""
+_CLAMPS = {"clamp", "max", "min"}
 _NEVER_NEGATIVE = {"abs", "exp", "exp2", "square"}
 _STATISTICS = {"add", "div", "integer_pow", "max", "mul", "neg", "reduce_sum", "rsqrt", "sqrt", "square", "sub"}
 """The operations that may lie between a normalization's means and its result."""
@@ -84,10 +85,27 @@ class Harmless:
 
         def passes(op: Op) -> bool:
             stops = name_of(op) == "add_any" or (multiplies_matrices(op) and not self._looks_behind_matmuls)
-            return _is_only_backward(op) and not stops
+            return _is_only_backward(op) and not stops and op not in self._quantizing
 
-        arguments = [value for op in self.flow.nests if _is_only_backward(op) for value in _nonlinear_operands(op)]
+        curved = (op for op in self.flow.nests if _is_only_backward(op) and op not in self._quantizing)
+        arguments = [value for op in curved for value in _nonlinear_operands(op)]
         return set(self._makers(self.flow.made_from(arguments[0], passes, *arguments))) if arguments else set()
+
+    @cached_property
+    def _quantizing(self) -> set[Op]:
+        """The operations that fit a matmul's operand to 8 bits (passes/float8.py). They treat a gradient as one too."""
+        quantizers = [op for op in self.flow.nests if name_of(op) == QUANTIZE]
+        if not (arrays := [op.operands[0] for op in quantizers]):
+            return set()
+
+        def behind(passes: Callable[[Op], bool]) -> list[Op]:
+            return self._makers(self.flow.made_from(arrays[0], passes, *arrays))
+
+        found = {*quantizers, *(op for op in behind(lambda op: name_of(op) in _CLAMPS) if name_of(op) in _CLAMPS)}
+        for maximum in (op for op in behind(lambda op: not multiplies_matrices(op)) if name_of(op) == "reduce_max"):
+            magnitudes = [op for op in self._makers(maximum.operands) if name_of(op) == "abs"]
+            found.update([maximum, *magnitudes] if magnitudes else [])
+        return found
 
     @cached_property
     def small(self) -> set[Value]:

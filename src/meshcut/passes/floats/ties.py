@@ -10,6 +10,7 @@ device. It can still be split along its rows, its features and its batch, but no
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 from functools import cache
+from itertools import dropwhile
 
 import jax.numpy as jnp
 
@@ -31,7 +32,10 @@ def order_ranked_scatters(graph: Region) -> None:
         return
     decisions = Decisions(graph)
     ranked = [(op, axis) for op in graph.walk() for axis in _ranked(op)]
-    ranked += [(op, axis) for op in decisions.examined for axis in _compared_across(op, decisions)]
+    # Only what follows a scatter can rank its rows. Often that is just the optimizer, after the embedding's gradient.
+    parts = (list(Region([], [op], []).walk()) for op in graph.ops)
+    later = (op for part in dropwhile(scatters.isdisjoint, parts) for op in part if op in decisions.examined)
+    ranked += [(op, axis) for op in later for axis in _compared_across(op, decisions)]
     # An optimizer may rank a gradient's rows, but they belong to different weights, which are not copies of each other.
     # A ranking in the backward pass is one that `jax.checkpoint` repeats, and it repeats the scatter too.
     _order(graph, {op for op in scatters if not op.source.is_backward}, [axis for _, axis in ranked])

@@ -1,0 +1,31 @@
+# Planning float8
+
+Every step time here is predicted for H100s. No float8 step has run on a GPU.
+
+## The problem
+
+A cast to an 8-bit float counts as a [decision](../docs/internals/numerics.md), which the backward pass may not take again. So a plan had to save every
+8-bit operand of every layer. torchao's tensors were refused altogether.
+
+## What we chose
+
+`MultiplyInFloat8` is a rewrite, and not one of the passes that always run. So it is in the stored plan, and runs that have begun keep their program.
+
+| Step | Why |
+|---|---|
+| A cast that reaches only dense matmuls, through moves and scales, is renamed to `quantize`, which decides nothing | A flipped last bit moves one term of a sum by one step. So does another order of the sums before it, on any mesh |
+| Equal quantizers within a phase are merged | q, k and v each quantized the same input |
+| Weights are quantized ahead of the loop over layers, all rows at once | See below |
+| A PyTorch tensor that only wraps others dispatches by itself, and `_scaled_mm` has a translation | That is all that torchao's recipes `tensorwise` and `rowwise` need |
+
+**The first version gathered wide.** With only the renaming, the gather inside a machine was in 8 bits. The one between machines stayed in bfloat16,
+since only a loop's own inputs are fetched a layer ahead, and the maximum of a weight stood between. Hoisting made both narrow.
+
+**Not chosen: float8 by a flag.** It changes the results, so `meshcut check` would have nothing to compare with.
+
+## What is left
+
+- Scales for blocks of 128 cannot be applied after a matmul, and XLA has no such kernel for H100s. That recipe multiplies in bfloat16, and gains nothing but narrow gathers.
+- A scale for a whole activation rules out microbatches and stages.
+- torchao is in an extra of its own, `dev-float8`. Without it the test of its recipes is skipped, and a wrapper of our own stands in.
+- torchao triples the operations that are recorded. [The next entry](published-plans.md) has the times.
