@@ -1,12 +1,15 @@
 """What XLA makes of a few layers of the jobs in benchmarks/large, for H100s."""
 
 import re
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 import meshcut
 from meshcut.backends.accelerator import compiler
+from meshcut.backends.executable import WAITING
+from meshcut.compiler import Options, compile_job
 from meshcut.hardware.catalogue import TARGETS
 from meshcut.job import JobSpec, load_job
 
@@ -52,3 +55,21 @@ def test_a_compiler_that_passes_its_deadline_ends_the_planning(monkeypatch):
     monkeypatch.setenv(compiler.DEADLINE_VARIABLE, "0")
     with pytest.raises(compiler.CompilerTooSlow, match=compiler.DEADLINE_VARIABLE):
         plan_of("dense-8b", 1, layers=2, vocab=512, batch=16)
+
+
+def test_a_plan_that_waits_takes_the_deadlines_that_replay_fastest_and_keeps_them(monkeypatch):
+    compile_module, steps = compiler.compile_module, []
+
+    def with_the_second_step_fastest(module, *args, **named):
+        steps.extend([module] * ("dot_general" in module and module not in steps))
+        replayed = {f"{WAITING} collectives": 10 if module in steps[1:2] else 20}
+        return compile_module(module, *args, **named)._replace(replayed=replayed)
+
+    monkeypatch.setattr(compiler, "compile_module", with_the_second_step_fastest)
+    settings = {"name": "dense-8b", "layers": "8", "vocab": "1024", "batch": "32", "length": "4096"}
+    job = load_job(JobSpec(str(JOBS), settings), {"data": 4, "model": 8})
+    first = compile_job(job, options := Options(70 * 10**9, TARGETS["h100"], microbatches=1, stages=1, cache=False))
+    assert len(steps) == 3 and first.bundle.predicted_step_s == 10
+    resumed = compile_job(job, replace(options, replay=first.plan_file))
+    assert resumed.bundle.functions["step"].code == steps[1].encode()
+    assert (resumed.bundle.plan_hash, resumed.bundle.numerics) == (first.bundle.plan_hash, first.bundle.numerics)

@@ -29,13 +29,6 @@ from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, Pipelined
 Block = jax.Array
 T = TypeVar("T")
 
-PREFETCH_DEADLINE, DRAIN_DEADLINE = 0.4, 0.8
-"""The fractions of an iteration's work by which the side bodies' collectives must end on GPUs.
-
-XLA runs one collective at a time, as late as it can. It would put these at the very end, behind the sums of the
-iteration's own gradients, where no arithmetic is left to hide them.
-"""
-
 
 def emit_skippable_scan(
     loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration, collectives: Collectives
@@ -185,8 +178,9 @@ def emit_pipelined_scan(
             arriving = fetch(emitter, following).stop_at(fetched)
             drained = []
             if drain.results:
-                arriving, leaving = computing.set_deadline(PREFETCH_DEADLINE, (arriving, leaving))
-                drained = computing.set_deadline(DRAIN_DEADLINE, _PartialBody(emitter, sent, leaving).results())
+                fetched_by, drained_by = loop.deadlines
+                arriving, leaving = computing.set_deadline(fetched_by, (arriving, leaving))
+                drained = computing.set_deadline(drained_by, _PartialBody(emitter, sent, leaving).results())
         else:
             draining = _PartialBody(emitter, sent, leaving, when=iteration > 0)
             _interleave(computing, [prefetching := fetch(emitter, iteration + 1), draining])

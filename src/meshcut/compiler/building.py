@@ -1,13 +1,14 @@
 """Builds a job's functions in parallel, and bundles the executables with the figures that the compiler promises."""
 
 import logging
+import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from meshcut.backends.bounds import memory_figures, slot_bytes
-from meshcut.backends.executable import SHAPES, Bundle, Executable, is_evaluation
+from meshcut.backends.executable import SHAPES, WAITING, Bundle, Executable, is_evaluation
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
@@ -20,6 +21,7 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.hardware.target import Target
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
+from meshcut.spmd.program import DEADLINES, PipelinedScan
 from meshcut.spmd.traffic import traffic
 from meshcut.support.units import describe_bytes
 from meshcut.support.watchers import announce_build
@@ -32,6 +34,8 @@ MOST_EFFORT = 10_000
 """The limit on each sequence of last resorts, in the units of `build_effort`. It is a minute or so."""
 SPARE_EFFORT = 2 / 3 * MOST_EFFORT
 """The effort after which a search tries nothing that seldom helps."""
+WAITS = 0.03
+"""The part of its replayed time that a step may wait for collectives before other deadlines are worth two builds."""
 NATIVE_UNSEEN_BYTES, NATIVE_ERROR = 1 << 24, 0.02
 """The native engine's scratch and message buffers do not grow with the arrays, so a large plan's estimate is close."""
 
@@ -95,6 +99,28 @@ class Builder:
         """Builds a candidate whose transfers run beside no arithmetic, which saves their extra copies."""
         plain = replace(candidate, overlaps=False) if candidate.overlaps else candidate
         return self.without_pipelining(candidate.target).build(plain)
+
+    def with_best_deadlines(self, built: Built) -> Built:
+        """Builds a plan with the other deadlines too, if XLA's schedule overlaps less than the plan assumes."""
+        name, main = main_name(built.functions), built.main
+
+        def replayed_s(each: Built, kind: str = "") -> float:
+            return sum(s for part, s in each.bundle.functions[name].replayed.items() if part.startswith(kind))
+
+        drains = any(isinstance(each, PipelinedScan) and each.bodies[2].results for each in main.program.main.walk())
+        is_late = replayed_s(built) > main.timeline.seconds and replayed_s(built, WAITING) > WAITS * replayed_s(built)
+        if not (is_late and drains and built.bundle.functions[name].overlaps):
+            return built
+        allowance.charge(len(DEADLINES[1:]) * allowance.BUILT_FOR_ACCELERATOR * build_effort(main))
+        if allowance.is_used_up():
+            return built
+        logger.info("The compiled plan waits for its collectives, so XLA tries two other orders")
+        others = [replace(main, deadlines=each).lower() for each in DEADLINES[1:]]
+        for each in others:
+            self.start(name, each)
+        rivals = (self.build_planned(built.functions | {name: each}) for each in others)
+        fitting = [each for each in rivals if each.bundle.peak_bytes <= (self.cap_bytes or math.inf)]
+        return min([built, *fitting], key=replayed_s)
 
     def without_pipelining(self, target: Target) -> "Builder":
         """Returns a builder that does not let XLA pipeline collectives. It does so on GPUs, and that takes memory."""

@@ -227,6 +227,8 @@ def _search(
             built = _build_again(builder, PlanFile.decode(options.replay).replay(builder.traced, mesh))
         if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
             raise refusal(built, cap_bytes, request, builder)
+        if options.replay is None:
+            built = builder.with_best_deadlines(built)
         return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
 
 

@@ -23,6 +23,7 @@ from meshcut.planner.cost import numbered
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
 from meshcut.sharding import Mesh
+from meshcut.spmd.program import DEADLINES
 
 VERSION = 3
 
@@ -52,6 +53,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     optimality_gap: float = 1.0
     estimated_bytes: float = 0.0
     is_frugal: bool = False
+    deadlines: tuple[float, float] = DEADLINES[0]
 
     @staticmethod
     def of(candidate: Candidate) -> "FunctionPlan":
@@ -69,6 +71,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             candidate.optimality_gap,
             candidate.estimated_bytes,
             candidate.is_frugal,
+            candidate.deadlines,
         )
 
     def replay(self, as_written: Variant) -> Candidate:
@@ -90,6 +93,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             may_rewrite=self.may_rewrite,
             earlier_graphs=variant.earlier_graphs,
             is_frugal=self.is_frugal,
+            deadlines=self.deadlines,
         )
 
     def _strategies_for(self, problem: Problem) -> list[Strategy]:

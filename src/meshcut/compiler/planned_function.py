@@ -10,6 +10,7 @@ from meshcut.backends.interface import DeviceFunction
 from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.hardware.target import Target
 from meshcut.ir import Region
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.keys import stored_sharding, stored_type
 from meshcut.passes import Microbatch, Rewrite
 from meshcut.planner import Problem
@@ -17,7 +18,7 @@ from meshcut.rules import Strategy
 from meshcut.sharding import Sharding
 from meshcut.spmd import Array, Program
 from meshcut.spmd.lowering import lower
-from meshcut.spmd.program import program_hash
+from meshcut.spmd.program import DEADLINES, PipelinedScan, program_hash
 from meshcut.spmd.timeline import Timeline, simulate
 
 
@@ -44,6 +45,8 @@ class Candidate:
     """The graph that each rewrite was applied to."""
     is_frugal: bool = False
     """Whether a pipeline fills its bubbles only in part. The search sets it after a near miss (journal/bubbles.md)."""
+    deadlines: tuple[float, float] = DEADLINES[0]
+    """Those of each `PipelinedScan`."""
 
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""
@@ -62,7 +65,10 @@ class Candidate:
     def _lowered(self) -> "PlannedFunction":
         choices = {field.name: getattr(self, field.name) for field in fields(Candidate)}
         sharded = self.problem.sharded(self.strategies, self.target)
-        return PlannedFunction(**choices, program=lower(sharded, self.overlaps, self.is_frugal))
+        program = lower(sharded, self.overlaps, self.is_frugal)
+        for loop in (each for each in program.main.walk() if isinstance(each, PipelinedScan)):
+            loop.deadlines = self.deadlines
+        return PlannedFunction(**choices, program=program)
 
     def describe_rewrites(self) -> list[str]:
         """Says what each rewrite does, for the user."""
@@ -82,7 +88,8 @@ class PlannedFunction(Candidate):
 
     @cached_property
     def hash(self) -> str:
-        return program_hash(self.program)
+        digest = program_hash(self.program)
+        return digest if self.deadlines == DEADLINES[0] else fingerprint(digest, self.deadlines).digest[: len(digest)]
 
     @property
     def state_shardings(self) -> list[Sharding]:

@@ -239,6 +239,10 @@ class Handover:
     busy_fraction: Fraction
 
 
+DEADLINES = (0.4, 0.8), (0.2, 0.6), (0.55, 0.95)
+"""The usual deadlines of a `PipelinedScan`, and those that are tried if the compiled program waits."""
+
+
 @dataclass(eq=False, slots=True)
 class PipelinedScan(Control):
     """Runs a scan whose body is cut into three (prefetch, main, drain) that run one trip apart.
@@ -247,6 +251,13 @@ class PipelinedScan(Control):
     """
 
     op: Scan
+    deadlines: tuple[float, float] = field(default=DEADLINES[0], kw_only=True)
+    """The fractions of a trip's work by which the prefetch's and the drain's collectives must end on GPUs.
+
+    XLA runs one collective at a time, as late as it can. It would put these at the very end, behind the sums of the
+    trip's own gradients, where no arithmetic is left to hide them. Its estimates of matmuls are far out, so no one
+    pair suits every layer (journal/replayed-schedules.md).
+    """
 
 
 @dataclass(eq=False, slots=True)
