@@ -89,6 +89,9 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Finding faults on the XLA backend without Gloo's sockets](xla-hang-detection.md)
 - [Planning and lowering for accelerators](accelerators.md)
 - [A lean module for GPUs](gpu-module.md)
+- [Replaying XLA's schedule](replayed-schedules.md)
+- [Planning float8](float8.md)
+- [Published models at their true size](published-plans.md)
 - [Workers on GPUs, and the doctor](gpu-workers.md)
 - [The first run on a GPU](first-gpu.md)
 - [Attention kernels for GPUs](gpu-attention.md)

@@ -21,6 +21,12 @@ A cast to an 8-bit float counts as a [decision](../docs/internals/numerics.md), 
 **The first version gathered wide.** With only the renaming, the gather inside a machine was in 8 bits. The one between machines stayed in bfloat16,
 since only a loop's own inputs are fetched a layer ahead, and the maximum of a weight stood between. Hoisting made both narrow.
 
+**torchao's layers could not be recomputed at first,** and the 70B's estimate was 682 GB. Its backward pass takes the largest magnitude of each gradient, and clamps it.
+The analysis of rounding takes whatever feeds a nonlinear function for an activation, so it saw two copies meet everywhere, and saved them all. It now knows the
+operations that fit an operand to 8 bits. The example in JAX had escaped, because its scales are powers of two.
+
+With a scale for each row, the 70B in JAX takes 1.22 times its flops at 750 TFLOP/s, on 512 devices with 16,384 tokens each. Through torchao it takes 1.43 times.
+
 **Not chosen: float8 by a flag.** It changes the results, so `meshcut check` would have nothing to compare with.
 
 ## What is left
@@ -28,4 +34,4 @@ since only a loop's own inputs are fetched a layer ahead, and the maximum of a w
 - Scales for blocks of 128 cannot be applied after a matmul, and XLA has no such kernel for H100s. That recipe multiplies in bfloat16, and gains nothing but narrow gathers.
 - A scale for a whole activation rules out microbatches and stages.
 - torchao is in an extra of its own, `dev-float8`. Without it the test of its recipes is skipped, and a wrapper of our own stands in.
-- torchao triples the operations that are recorded. [The next entry](published-plans.md) has the times.
+- torchao triples the operations that are recorded. [Another entry](published-plans.md) has the times.
