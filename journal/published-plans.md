@@ -36,11 +36,11 @@ The 18B decoder on the default target took 7.9, 8.2 and 8.5 s on eight of the sa
 | XLA is stopped once it has assigned the buffers, and has a deadline | A 70B's step took 14 to 19 s for 26 to 41, and the figure was the same to the byte |
 | Three analyses of rounding skip what they walked many times | They ran for each leaf, and one was quadratic in torchao's layers |
 | A state that cannot fit is refused as soon as `make` or the first step shows it | The refusal came after the search |
-| Progress is printed from the first second, and an estimate after the openings | That comes only if an opening fits, which was so for eight of the thirteen |
+| Progress is printed from the first second, and an estimate after the openings | In this run eight had it, after 40 to 157 s. The others had no opening that fitted yet, and now get one too |
 
 ## What was not reached
 
-**Layers are still recorded one by one,** which takes a quarter to a half of the wait. Recording one and copying it would trust that Python does the same in the others, which is
+**Layers are still recorded one by one,** which takes a seventh to a half of the wait. Recording one and copying it would trust that Python does the same in the others, which is
 what recording is there to find out. Rolling up before `DecideOnce` would change the graph that identifies a run, so stored runs would not resume.
 
 **A loop over chunks in Python is not rolled up.** Four layers of Qwen3-Next have 33,000 operations and took a minute to record, so we did not plan its 48 as they are written.
@@ -53,4 +53,4 @@ A loop inside that body would have to be found in the forward and the backward s
 
 **Mixtures replay a quarter to two fifths slower than their timelines,** and Mamba a seventh. We did not look for the cause. The predicted step is the longer time.
 
-**We kept the second build that buys a few per cent.** Without it `llama-70b` would have ended at about 150 s. But a minute is little beside 3% of a run on 512 GPUs.
+**We kept the second build that buys a few per cent.** `packed-131k` spent a minute on two more, and gained 2%. That is little beside 2% of a run on 256 GPUs.

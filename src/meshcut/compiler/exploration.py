@@ -84,9 +84,8 @@ class Exploration:
     def _give_first_estimate(self) -> None:
         """Tells whoever waits for a large step what the openings have reached."""
         found = [each.solutions.best_found(self.budget_bytes) for each in self.solved]
-        fitting = [each for each in found if each.peak_bytes <= self.limit_bytes]
-        if fitting and self.solved[0].target.accelerator and self.solved[0].function.owns_state:
-            best = min(fitting, key=lambda each: each.seconds)
+        if self.solved[0].target.accelerator and self.solved[0].function.owns_state:
+            best = min(found, key=lambda each: (max(each.peak_bytes, self.limit_bytes), each.seconds))
             text = "First estimate: about %.3g s a step, in %s a device. The search goes on."
             logger.info(text, best.seconds, describe_bytes(best.peak_bytes), extra={"is_finding": True})
 
