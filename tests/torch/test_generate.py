@@ -27,6 +27,7 @@ CONFIGS = {
     "qwen3_moe": GROUPED | dict(num_experts=4, num_experts_per_tok=2, moe_intermediate_size=8),
     "lfm2": dict(num_key_value_heads=2, layer_types=["conv", "full_attention"]),
     "phi3": dict(rope_parameters=LONG_ROPE, max_position_embeddings=64, original_max_position_embeddings=32),
+    "falcon": dict(alibi=True),
     "mpt": dict(d_model=32, n_heads=4, n_layers=2),
 }
 
@@ -94,7 +95,7 @@ class Both:
 both = cache(Both)
 
 
-@pytest.mark.parametrize("name", sorted(CONFIGS.keys() - {"mpt"}))
+@pytest.mark.parametrize("name", sorted(CONFIGS.keys() - {"falcon", "mpt"}))
 def test_greedy_tokens_are_eager_pytorchs_with_or_without_padding(name):
     models = Both(name)
     models.compare((1, 0), eos_token_id=STOPS[:2])
@@ -183,6 +184,7 @@ def looking_at_the_length(model):
         (("llama",), dict(logits_processor=[Alternating(1.0)]), "test_generate.Alternating"),
         (("llama",), dict(bad_words_ids=[[5]]), "NoBadWordsLogitsProcessor"),
         (("mpt",), {}, "MptForCausalLM"),
+        (("falcon",), {}, "fails on a cache of fixed length"),
         (("llama", with_prompt), {}, "prompt tuning"),
         (("llama", looking_at_the_length), dict(suppress_tokens=list(range(40, VOCABULARY))), "length of the seq"),
     ],
@@ -204,6 +206,26 @@ def test_a_model_that_counts_in_python_is_unrolled():
         return sequences
 
     assert torch.equal(both("llama").call(sample, *prompts()), sample(both("llama").model, *prompts()))
+
+
+def test_a_model_that_counts_in_a_tensor_carries_it_or_is_unrolled():
+    for counts_the_prompt in (True, False):
+
+        def sample(model, ids, mask, counts_the_prompt=counts_the_prompt):
+            count = torch.zeros(())
+
+            def hook(module, args, output):
+                if counts_the_prompt or output.size(1) == 1:
+                    count.add_(1)
+                return output + count.sin()
+
+            handle = model.model.norm.register_forward_hook(hook)
+            sequences = model.generate(ids, attention_mask=mask, max_new_tokens=5, eos_token_id=None)
+            handle.remove()
+            return sequences
+
+        assert torch.equal(both("llama").call(sample, *prompts()), sample(both("llama").model, *prompts()))
+        assert ("cond_jaxpr" in both("llama").text) == counts_the_prompt
 
 
 def test_beams_are_refused():

@@ -13,6 +13,7 @@ from unittest import mock
 import numpy as np
 import torch
 
+from meshcut.errors import MeshcutError
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.symbolic import tensors
@@ -105,7 +106,7 @@ def decode(replay: Replay, model: Any, sampler: Sampler, config: Any, given: dic
     if given[_cache_name()] is not cache or not any(each is cache for each in outputs.values()):
         raise Obstacle("a model that does not keep its cache, as under gradient checkpointing in training mode")
     step = _Step(model, sampler, given)
-    start = Reached(model=model, cache=step.cache)
+    start = Reached(model=model, cache=list(map(vars, step.cache.layers)), cache_itself=step.cache)
     carried = [*sampler.tensors(), *before.written().values()]
     carried += [each for path, each in start.tensors.items() if path.startswith("cache")]
 
@@ -114,14 +115,20 @@ def decode(replay: Replay, model: Any, sampler: Sampler, config: Any, given: dic
         if not _are_equal(replay, inputs, others):
             raise Obstacle("a `prepare_inputs_for_generation` that looks at the length of the sequences")
         goes_on = sampler.choose(model(**inputs, return_dict=True).logits)
-        own = set(map(id, carried))
-        if changed := start.changed() + [path for path, each in start.written().items() if id(each) not in own]:
+        if changed := start.changed():
             raise Obstacle(f"a model that changes `{changed[0]}` from one token to the next")
         return goes_on
 
     # Transformers shares a key among its queries only if nothing compiles. Otherwise it copies the cache for each head.
     with mock.patch.object(sdpa_attention, "is_torchdynamo_compiling", lambda: False, create=True):
-        loops.repeat(replay, body, carried, sampler.most - 1, starts)
+        try:
+            loops.repeat(replay, body, carried, sampler.most - 1, starts)
+        except loops.NotCarried:
+            raise Obstacle("a model that writes to a tensor for later tokens, and not for the prompt") from None
+        except (ValueError, TypeError, IndexError, AttributeError, RuntimeError) as error:
+            if isinstance(error, MeshcutError):
+                raise
+            raise Obstacle(f"a model that fails on a cache of fixed length ({error!r})") from error
 
 
 class _Step:
@@ -129,6 +136,8 @@ class _Step:
 
     def __init__(self, model: Any, sampler: Sampler, given: dict[str, Any]) -> None:
         from transformers import cache_utils
+
+        from meshcut.frontend.torch.tracing.cache_layer import ByPosition
 
         self._model, self._sampler, self._given = model, sampler, given
         layers, mask = given[_cache_name()].layers, given.get("attention_mask")
@@ -140,10 +149,7 @@ class _Step:
         """The length of the cache after the prefill."""
         self._size = self._start + sampler.most - 1
         self.cache: Any = cache_utils.StaticCache(model.config, max_cache_len=self._size)
-        self.cache.layers = list(layers)
-        for each in filled:
-            self.cache.layers[layers.index(each)] = static = cache_utils.StaticLayer(self._size)
-            static.update(each.keys, each.values)
+        self.cache.layers = [ByPosition(x.keys, x.values, self._size) if x in filled else x for x in layers]
 
     def inputs(self, length: int) -> dict[str, Any]:
         """Returns the arguments of `forward`. In place of the sequences, the latest token is shown `length` times."""

@@ -8,7 +8,7 @@ import contextlib
 import logging
 import sys
 from collections.abc import Callable, Iterator
-from functools import partial, wraps
+from functools import cache, partial, wraps
 from typing import Any
 from unittest import mock
 
@@ -69,6 +69,8 @@ def _sample(replay: Replay, unrolled: Callable[..., Any], model: Any, prompts: t
         before, sampler = decoding.Reached(model=model), sampling.Sampler(prompts, processors, criteria, config)
         try:
             decoding.decode(replay, model, sampler, config, arguments, before)
+            if sampling.may_end_early(criteria):
+                _tell_of_padding(sampler.most)
             return sampler.result()
         except decoding.Obstacle as obstacle:
             obstacles = [str(obstacle)]
@@ -84,6 +86,11 @@ def _sample(replay: Replay, unrolled: Callable[..., Any], model: Any, prompts: t
         _refuse(replay, f"{what}, where the sequences may end early", remedy)
     logger.warning("`generate` has %s. So each token is recorded by itself, which is slow for many tokens.", what)
     return as_before()
+
+
+@cache
+def _tell_of_padding(count: int) -> None:
+    logger.warning("`generate` returns %d new columns even if all rows stop earlier. The rest is padding.", count)
 
 
 def _refuse(replay: Replay, what: str, remedy: str) -> None:

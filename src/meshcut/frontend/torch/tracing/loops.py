@@ -17,7 +17,7 @@ import torch
 from jax.extend import source_info_util
 
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.symbolic import values
+from meshcut.frontend.torch.symbolic import tensors, values
 from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind, placeholder
 from meshcut.frontend.torch.symbolic.values import Call, Routine, Value
 from meshcut.frontend.torch.tracing.replay import Replay
@@ -25,6 +25,10 @@ from meshcut.frontend.torch.tracing.replay import Replay
 _ROUTINES: dict[Hashable, Routine] = {}
 """Two recordings of one loop must share a routine, or `Numbering` would tell them apart."""
 _VIEWS = frozenset({"transpose", "reshape", "squeeze", "slice", "broadcast_in_dim"})
+
+
+class NotCarried(Exception):
+    """The body writes to a tensor from before the loop, which the next trip would not see."""
 
 
 def repeat(
@@ -40,8 +44,17 @@ def repeat(
     holes = [_hole(at, each.shape, each.dtype) for at, each in enumerate(initial[1:], 1)]
     for tensor, hole in zip(carried, holes, strict=True):
         replay.bind(tensor, hole)
-    draw, checks = replay.draw, defaultdict[str, list[Value]](list)
-    with mock.patch.multiple(replay, conditions=checks, draw=lambda given: replay.fold_in(draw(given), trip)):
+    draw, write, checks = replay.draw, replay.write, defaultdict[str, list[Value]](list)
+    start, own = values.next_serial(), [each.untyped_storage() for each in carried]
+
+    def guarded_write(tensor: torch.Tensor, *rest: Any) -> None:
+        old = tensors.contents_of(tensor)
+        if old and old.serial < start and not any(tensor.untyped_storage() is each for each in own):
+            raise NotCarried
+        write(tensor, *rest)
+
+    within: Any = {"conditions": checks, "write": guarded_write, "draw": lambda x: replay.fold_in(draw(x), trip)}
+    with mock.patch.multiple(replay, **within):
         results = [replay.value(each) for each in (body(), *carried)]
     loop = _Loop.cut(most, [trip, *holes], [[each] for each in results] + list(checks.values()))
     if (form := loop.form()) not in _ROUTINES:
