@@ -11,9 +11,11 @@ from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.frontend.trace import trace_function
 from meshcut.hardware.catalogue import TARGETS
+from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import FuseAttention
 from meshcut.report.plan_attention import attention_kernels, attention_warnings
 from meshcut.rules.attention.choice import Case
+from meshcut.rules.attention.operation import Band, Form
 from meshcut.sharding import Mesh
 
 LENGTH = 256
@@ -101,3 +103,9 @@ def test_the_option_needs_a_gpu_and_a_known_kernel():
     for given, advice in [({"attention": "exact"}, "--target"), ({"target": "h100", "attention": "flash"}, "cudnn")]:
         with pytest.raises(BadInput, match=advice):
             compiler_options(given)
+
+
+def test_a_form_with_no_cap_or_sink_keeps_the_fingerprint_that_stored_plans_have():
+    form = Form(0.5, ranges=1, band=Band(-3, 0))
+    assert fingerprint(form).digest == "8a8227641ddcc56cde7dca6ef00ac23b"
+    assert len({fingerprint(form._replace(**{name: 1})).digest for name in ("cap", "has_sink", "is_coarse")}) == 3

@@ -24,6 +24,7 @@ from meshcut.ir import ArrayType, Barrier, Cond, Op, Scan, Source, Value, While
 from meshcut.ir.control_flow import trips_of
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.rules import Rule, Strategy, users_code_under
+from meshcut.rules.attention.operation import Form
 from meshcut.sharding import Kind, Mesh, Sharding, Transfer, Window
 
 TypedTransfer = tuple[Transfer, Any]
@@ -352,6 +353,8 @@ def program_hash(program: Program) -> str:
             case Compute(op=op, rule=rule, strategy=strategy, stream=stream):
                 slabs = [stream.slabs] if stream else []
                 lending = [instruction.flops_per_sent_byte] if instruction.transfers and "block" in op.params else []
+                if isinstance(form := op.params.get("form"), Form):  # The numerics say which kernels a GPU runs.
+                    op = replace(op, params=op.params | {"form": form._replace(is_coarse=False)})
                 return op, hash_of(strategy), *slabs, *lending, *users_code_under(op, rule, strategy)
             case Control():
                 return instruction.op.attributes, [describe_body(body) for body in instruction.bodies]

@@ -206,7 +206,7 @@ class _Writer:
         )
         extras = Extras(bias, mask, ranges, self.sink() if form.has_sink else None)
         if mask or len(ranges) > bool(band):
-            form = form._replace(density=min(form.density, self._visible_share(extras)))
+            form = form._replace(density=min(form.density, self._visible_share(extras, bool(band))))
         return form, extras.flat()
 
     def sink(self) -> Value:
@@ -215,16 +215,16 @@ class _Writer:
         assert sink
         return self.call(_sum, ((sink.factor,), np.float32), self._beside_scores(sink.view, np.float32))[0]
 
-    def _visible_share(self, extras: Extras[Value]) -> float:
-        """Measures the share of the scores that the masks allow. A mask that depends on the batch may allow all."""
+    def _visible_share(self, extras: Extras[Value], has_band: bool) -> float:
+        """Measures the share of the scores that the known masks allow, or returns 1 if only the band is known."""
         shape = [math.prod(digit.size for digit in dim) for dim in self._found.axes.scores]
         sampler = EvenSampler(self._index, self._index.trips(self._found.extent.seed), shape)
-        allowed = np.ones(len(sampler.places[0]), bool)
+        known = []
         for parts in (*extras.ranges, *([(extras.mask,)] if extras.mask else [])):
             with contextlib.suppress(Unknown):
                 first, *others = (sampler.elements(each, sampler.places) for each in parts)
-                allowed &= (first <= others[1]) & (others[1] <= others[0]) if others else first
-        return max(float(allowed.mean()), 1 / shape[-1])
+                known.append((first <= others[1]) & (others[1] <= others[0]) if others else first)
+        return max(float(reduce(np.logical_and, known).mean()), 1 / shape[-1]) if len(known) > has_band else 1.0
 
     def _any_holds(self, tests: Sequence[Test]) -> Value:
         arrays = (self._beside_scores(each.view, np.bool_) for each in tests)

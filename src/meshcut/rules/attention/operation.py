@@ -84,19 +84,24 @@ class Form(NamedTuple):
     """Whether the weights and the scores' gradients are rounded to bfloat16 for matmuls with operands of that type."""
     precision: Any = None
     """The `precision` of the matmuls in float32, as for `lax.dot_general`."""
-    cap: float = 0.0
-    """Unless it is zero, `cap * tanh(scale * q.k / cap)` takes the place of `scale * q.k`."""
-    has_sink: bool = False
-    is_coarse: bool = False
-    """Whether the code, on one GPU, is no more exact than FlashAttention, so that such a kernel may replace it."""
 
-    # The rest change no result. They state what is known about the extras, for splitting and pricing the work.
+    # These three change no result. They state what is known about the extras, for splitting and pricing the work.
     band: Band | None = None
     """What the first range amounts to, if it is a band."""
     density: float = 1.0
     """The largest fraction of the scores that may be allowed."""
     may_have_empty_rows: bool = True
     """Whether some query may be allowed no key."""
+
+    cap: float = 0.0
+    """Unless it is zero, `cap * tanh(scale * q.k / cap)` takes the place of `scale * q.k`."""
+    has_sink: bool = False
+    is_coarse: bool = False
+    """Whether the code, on one GPU, is no more exact than FlashAttention, so that such a kernel may replace it."""
+
+    def described(self) -> tuple[Any, ...]:
+        """Returns the fields for a fingerprint. Stored plans have hashes from before the last three existed."""
+        return tuple(self) if any(self[-3:]) else self[:-3]
 
     def extras(self, operands: Sequence[T]) -> Extras[T]:
         """Names the operands that follow the fixed ones."""
