@@ -51,6 +51,9 @@ A loop inside that body would have to be found in the forward and the backward s
 
 **The estimate of a mixture's memory is low,** so a build is wasted. gpt-oss was estimated at 69.6 GB and needed 82.5, and DeepSeek needed 104 in an earlier run.
 
-**Mixtures replay a quarter to two fifths slower than their timelines,** and Mamba a seventh. We did not look for the cause. The predicted step is the longer time.
+**Mixtures replay a quarter to two fifths slower than their timelines,** and Mamba a seventh. The predicted step is the longer time.
+We looked only at gpt-oss's first plan, which waits for 2.3 s where the timeline has 1.5. In the forward pass two layers gather for 35 ms between machines, and compute for 33 ms.
+The timeline lets the experts' exchange inside the machine run meanwhile. XLA has one stream for collectives, so the exchange queues, and the arithmetic behind it too.
+A timeline with one lane on GPUs would let the search see that, and is the next thing to try.
 
 **We kept the second build that buys a few per cent.** `packed-131k` spent a minute on two more, and gained 2%. That is little beside 2% of a run on 256 GPUs.
