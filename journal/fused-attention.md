@@ -156,3 +156,6 @@ Of Transformers' newer models, gpt-oss and Gemma 2 were not fused at all. Packed
 | Packed documents | We had guessed that the documents' numbers were the obstacle. But Transformers also compares the 64-bit *positions*, through gathers that change nothing. The gathers are dropped, and bounds show that the integers fit in 32 bits. | Ranks in place of positions, which need a sort in every layer. |
 
 `python -m tests.fuzz.attention 1000 COUNT` draws these. Of 280 programs, 220 were fused and none gave another result. In a few, plain `jax.jit` itself gave NaN, where its eager run agreed with the fused code.
+
+On one CPU worker, four scanned layers with a cap, sinks, documents and alternating windows on 2,048 tokens took 179, 186 and 227 ms a step in 0.2 GB. With `--as-written` they took 1.05 to 1.1 s in 1.5 GB.
+The runs alternated, on a busy machine.
