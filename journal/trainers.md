@@ -40,4 +40,5 @@ The second branch starts from what the first has found, and a snapshot of what t
 - **That running a branch with no data is harmless.** `if step % 100 == 0: torch.save(...)` would overwrite a checkpoint in every recording. An audit hook refuses such a branch before it acts.
 - **That masking the result is enough.** `log(x[x > 0]) * w` gave `w` a NaN gradient from the elements that were left out. Each operand now passes through the mask.
 - **That a trainer's steps leave it as it was.** DPO turns checkpointing off and on for its reference, and Transformers adds a hook each time.
+- **That the tiny models of the tests stand for a real one.** SmolLM2's tokenizer has 49,000 merges, which every snapshot walked: the recording had taken five minutes and 8.8 GB when it was ended. And its table of positions, computed by PyTorch, differs in last bits from the recorded loader's, so its export was refused.
 - **That a folder's model is called as the step calls it.** TRL gives its patched `forward` an option that no reader does, so the proof leaves out such options.

@@ -335,7 +335,8 @@ class LazilySeeded:
         self.seed, self.own = seed, None
 
     def __call__(self, examples):
-        self.own = self.own or (seeded(self.seed), random.Random(self.seed), np.random.RandomState(self.seed))
+        seed = self.seed + getattr(data.get_worker_info(), "id", 0)
+        self.own = self.own or (seeded(seed), random.Random(seed), np.random.RandomState(seed))
         drawn = torch.rand((), generator=self.own[0]).item(), self.own[1].random(), self.own[2].rand()
         return {"id": np.array([sum(drawn) + each["id"] for each in examples])}
 
@@ -350,6 +351,7 @@ WITH_GENERATORS = {
     "dataset": lambda: data.DataLoader(OwnGenerator(), 4),
     "collator": lambda: data.DataLoader(Noisy(), 4, collate_fn=with_own_generator, num_workers=2),
     "lazy collator": lambda: data.DataLoader(Noisy(), 4, collate_fn=LazilySeeded()),
+    "in workers": lambda: data.DataLoader(Noisy(), 4, collate_fn=LazilySeeded(), num_workers=2, worker_init_fn=int),
     "collator of a stream": lambda: data.DataLoader(Sharded(), 4, collate_fn=LazilySeeded()),
 }
 

@@ -386,6 +386,11 @@ def test_a_model_from_outside_make_can_be_given_other_weights():
     assert len(start_of(job, "params=other.safetensors").choice.arrays) == 2
 
 
+def test_a_model_from_outside_make_may_have_pytorchs_last_bits_in_its_table_of_positions():
+    model = tiny("llama", head_dim=64, rope_parameters={"rope_type": "default", "rope_theta": 1e5})
+    assert not job_of(lambda: model).model_folder().refusal
+
+
 def test_a_step_may_begin_with_a_frozen_adapter():
     def call(model):
         model.set_adapter("default")

@@ -7,11 +7,13 @@ import random
 from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
+from unittest import mock
 
 import numpy as np
 import torch
 import xxhash
-from torch.utils.data import DataLoader, Sampler
+from torch.utils.data import DataLoader, Sampler, get_worker_info
+from torch.utils.data._utils import worker as torch_worker
 
 from meshcut.data.samplers import Sampling
 from meshcut.data.seeding import mixed
@@ -51,7 +53,11 @@ class KeptGenerators:
         self.owner, self._found = owner, dict[int, tuple[_Access, int]]()
         self._look()
         if first_use:
-            with self.seeded(0):
+            # They would add the number of the worker to their seed, and any worker may make any batch.
+            first = torch_worker.WorkerInfo(
+                id=0, num_workers=1, seed=0, dataset=getattr(get_worker_info(), "dataset", None)
+            )
+            with self.seeded(0), mock.patch.object(torch_worker, "_worker_info", first):
                 first_use()
             self._look()
 

@@ -22,6 +22,7 @@ from meshcut.frontend.torch.symbolic.values import Call, Value
 _READERS_SETTINGS = {"dtype", "torch_dtype", "use_cache", "pad_token_id", "bos_token_id"}
 _READERS_SETTINGS |= {"architectures", "transformers_version"}
 """A job may set these without making another model of its base. If one changes a result, the operations show it."""
+_LAST_BITS = 1e-6
 
 
 class Rounds(Differs):
@@ -92,7 +93,7 @@ class _Tensors:
         if elements == as_leaf:
             return
         first = self._trained.unchanged.get(name) if as_leaf else self._first_value(now)
-        if first and (elements == self._elements(first) or _are_equal_constants(first, got)):
+        if first and (elements == self._elements(first) or _are_equal_constants(first, got, is_table=not as_leaf)):
             return
         if as_leaf and elements.runs == as_leaf.runs:
             raise Rounds(f"{title} would be rounded")
@@ -120,12 +121,17 @@ def _has_value(tensor: torch.Tensor) -> bool:
     return contents is not None and not contents.refusal
 
 
-def _are_equal_constants(wanted: Value, got: Value) -> bool:
-    """Computes two values if neither depends on a file or on the run, and compares them."""
+def _are_equal_constants(wanted: Value, got: Value, is_table: bool) -> bool:
+    """Computes two values if neither depends on a file or on the run, and compares them.
+
+    A table of a model from outside `make` has PyTorch's last bits, and the recorded loader's has XLA's.
+    """
     if not (wanted.is_known and got.is_known) or any(map(is_input, calls_behind([wanted, got]))):
         return False
     with np.errstate(all="ignore"):
-        return values.contents(got).astype(wanted.dtype).tobytes() == values.contents(wanted).tobytes()
+        ours, theirs = values.contents(wanted), values.contents(got).astype(wanted.dtype)
+        is_close = is_table and ours.dtype == np.float32 and np.allclose(theirs, ours, rtol=_LAST_BITS, atol=0)
+        return is_close or ours.tobytes() == theirs.tobytes()
 
 
 def compare_configs(trained: Any, opened: Any) -> None:
