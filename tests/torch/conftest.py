@@ -20,7 +20,7 @@ def with_seeds_put_back():
 
 
 @pytest.fixture(autouse=True, scope="session")
-def one_fresh_process_for_all_exports():
+def one_fresh_process_for_all_exports(one_thread):
     """Each would take ten seconds to import the libraries."""
     from meshcut.frontend.torch.exports import elsewhere
 
