@@ -134,9 +134,18 @@ def masked_infinities(model, optimizer, given):
     return update(model, optimizer, loss + F.mse_loss(y[x > 0], x[x > 0]) + y[x[:, 0] > 0].mul(model.bias).sum())
 
 
+def one_list_in_two_variables(model, optimizer, given):
+    if given["labels"][0] > 0:
+        one = other = [2.0]
+    else:
+        one = other = [3.0]
+    one[0] *= 2
+    return {"other": other[0]}
+
+
 MATCHING = [a_rate_with_early_returns, a_print_now_and_then, a_step_that_is_skipped, a_step_that_returns_early]
 MATCHING += [a_backward_pass_that_names_no_model, writes_in_both_branches, expressions_in_inner_functions]
-MATCHING += [a_masked_accuracy, masked_infinities]
+MATCHING += [a_masked_accuracy, masked_infinities, one_list_in_two_variables]
 
 
 def assert_as_eager(make, step, schedule=None):
@@ -188,6 +197,7 @@ BRANCHES = {
     "a checkpoint": (lambda it: torch.save({}, it.file), "torch.save"),
     "a file": (lambda it: it.file.write_text("lost"), "outside the process"),
     "a deletion": (lambda it: os.remove(it.file), "outside the process"),
+    "a transposition": (lambda it: it.model.average.unsqueeze_(0), "reshapes"),
     "an error": (lambda it: 1 / 0, "ZeroDivisionError"),
     "a write that needs a gradient": (lambda it: it.loss.mul_(2), "torch.cond"),
 }
@@ -229,7 +239,26 @@ def none_or_a_number(model, optimizer, given):
     return {"found": found is None}
 
 
+def an_assignment_in_a_test(model, optimizer, given):
+    scale = 1.0
+    if given["factor"] > 1 and (scale := given["x"].mean()) > 0:
+        pass
+    return {"scale": scale}
+
+
+def shared_after_one_branch(model, optimizer, given):
+    if given["factor"] > 1:
+        one = other = given["x"] + 1
+    else:
+        one, other = given["x"] + 2, given["x"] + 3
+    one.zero_()
+    return {"other": other}
+
+
 REFUSED = {
+    an_assignment_in_a_test: "needs a tensor's value",
+    shared_after_one_branch: "selected from",
+    lambda model, _, x: {"all": F.mse_loss(x["x"][:, :1][x["labels"] > 0], x["x"][:, 0][x["labels"] > 0])}: "shape",
     a_write_to_what_was_selected: "selected from",
     a_break: "leaves a loop",
     none_or_a_number: "`found`",

@@ -20,6 +20,7 @@ import transformers as hf  # noqa: E402
 
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
+from meshcut.frontend.torch.trainer.batches import TrainingBatches  # noqa: E402
 from tests.torch import trainers  # noqa: E402
 from tests.torch.drawn_exports import offline_in  # noqa: E402
 from tests.torch.eager_loop import initial_state, relative_error, translated  # noqa: E402
@@ -118,14 +119,22 @@ def test_only_the_weights_that_are_as_published_are_read_from_their_files():
     assert len(read) == len([*trainer.model.parameters()]) - 1 and state["params/model.norm.weight"][3] == 5
 
 
-def test_a_stream_is_read_in_the_trainers_order():
-    trainer = plain()
-    trainer.train_dataset = trainer.train_dataset.to_iterable_dataset()
+@pytest.mark.parametrize("options", [{}, {"dataloader_drop_last": True}, {"dataloader_num_workers": 2}])
+def test_a_stream_is_read_in_the_trainers_order(options):
+    trainer = plain(rows=10 if "dataloader_num_workers" in options else 7, **options)
+    trainer.train_dataset = trainer.train_dataset.to_iterable_dataset(2).shuffle(seed=1, buffer_size=3)
     job = meshcut.torch.from_trainer({"data": 1}, trainer)
     got = translated(job, initial_state(job), 5)
     trainer.train()
     wanted = [each["loss"] for each in trainer.state.log_history[:-1]]
     assert [each["loss"] for each in got.metrics] == pytest.approx(wanted, rel=1e-3)
+
+
+def test_parts_stay_apart_if_the_models_positions_depend_on_the_longest_row():
+    trainer = plain()
+    assert TrainingBatches(trainer, trainer.get_train_dataloader()).joins_rows
+    trainer.model.config.rope_parameters |= {"rope_type": "dynamic", "factor": 2.0}
+    assert not TrainingBatches(trainer, trainer.get_train_dataloader()).joins_rows
 
 
 class Saving(hf.Trainer):

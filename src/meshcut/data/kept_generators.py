@@ -54,9 +54,8 @@ class KeptGenerators:
         self._look()
         if first_use:
             # They would add the number of the worker to their seed, and any worker may make any batch.
-            first = torch_worker.WorkerInfo(
-                id=0, num_workers=1, seed=0, dataset=getattr(get_worker_info(), "dataset", None)
-            )
+            dataset: Any = getattr(get_worker_info(), "dataset", None)
+            first = torch_worker.WorkerInfo(id=0, num_workers=1, seed=0, dataset=dataset)
             with self.seeded(0), mock.patch.object(torch_worker, "_worker_info", first):
                 first_use()
             self._look()

@@ -30,6 +30,8 @@ class LoadedStream(Streamed):
     """
 
     gives_tensors = may_be_ragged = True
+    keeps_workers_batches = False
+    """Whether each batch of a worker is one record."""
 
     def __init__(self, loader: torch_data.DataLoader[Any], gives_batches: bool = False) -> None:
         loader = plain_loader(loader)
@@ -61,7 +63,7 @@ class LoadedStream(Streamed):
         states, skipped = msgspec.msgpack.decode(state) if state else ([b""] * loader.num_workers, 0)
 
         def start(number: int, state: bytes, skipped: int) -> InWorker:
-            batches = functools.partial(_batches_of_worker, loader, dataset, state)
+            batches = functools.partial(_batches_of_worker, loader, dataset, state, self.keeps_workers_batches)
             own_seed = mixed(own, seed, passes, number)
             return InWorker(loader, number, own_seed, dataset, lambda: itertools.islice(batches(), skipped, None))
 
@@ -89,12 +91,12 @@ def _open(loader: torch_data.DataLoader[Any], dataset: Any, generators: Generato
 
 
 def _batches_of_worker(
-    loader: torch_data.DataLoader[Any], dataset: Any, state: bytes
+    loader: torch_data.DataLoader[Any], dataset: Any, state: bytes, is_one_record: bool
 ) -> Iterator[tuple[list[Any], bytes]]:
     """Yields each batch's examples, and the worker's state after them."""
     examples, save = _open(loader, dataset, Generators(), state)
     while batch := list(itertools.islice(examples, loader.batch_size or 1)):
-        yield batch, save() if save else b""
+        yield [batch] if is_one_record else batch, save() if save else b""
 
 
 class _Revived(Iterator[tuple[Any, bytes]]):

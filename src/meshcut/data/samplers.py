@@ -101,8 +101,11 @@ class Sampling:
             raise _no_examples()
         return [index for batch in drawn for index in batch] if self._is_grouped else drawn
 
-    def batches_of_a_pass(self, passes: int = 0) -> list[list[Any]]:
-        """Returns the batches of one pass as the loader yields them, even if one is short."""
+    def batches_of_a_pass(self, passes: int = 0, seed: int = 0) -> list[list[Any]]:
+        """Returns the batches of one pass as the loader yields them, even if one is short.
+
+        `seed` is for a sampler that draws from the global generators.
+        """
         if not isinstance(self._sampler, Sized):
             raise DataFault("The DataLoader's sampler has no `len`, so it may never end. Give it one, to evaluate.")
         can_jump = not passes or self._pass_length or type(self._sampler).__name__ == "SeedableRandomSampler"
@@ -111,7 +114,7 @@ class Sampling:
         (first, sampler, generator), self._latest = self._latest, None
         for number in range(first, passes + 1):
             _set_epoch(sampler, number)
-            drawn = list(itertools.islice(_draws(sampler, generator, seed=number), len(self._sampler) + 1))
+            drawn = list(itertools.islice(_draws(sampler, generator, (seed << 32) + number), len(self._sampler) + 1))
         self._latest, drawn = (passes + 1, sampler, generator), drawn[: len(self._sampler)]
         if self._is_grouped:
             return drawn

@@ -477,6 +477,8 @@ class Recorder:
         for name, leaf in leaves_of(returned).items():
             if type(leaf) is Tripwire:
                 leaf.ring()
+            if isinstance(leaf, TracedTensor) and (refusal := getattr(leaf.untyped_storage(), "refusal", None)):
+                raise self._replay.refuse(refusal)
             if type(leaf) is Masked:
                 leaf.refuse()
             if isinstance(leaf, np.ndarray):

@@ -192,9 +192,11 @@ class TensorStates:
         """Returns the tensors that have other elements now."""
         return [each.tensor for each in self._states if tensors.contents_of(each.tensor) is not each.contents]
 
-    def has_other_flags(self) -> bool:
-        """Tells whether a tensor has begun or ceased to require a gradient."""
-        return any(each.tensor.requires_grad != each.requires_grad for each in self._states)
+    def has_other_forms(self) -> bool:
+        """Tells whether a tensor has another shape, strides or dtype, or has begun or ceased to require a gradient."""
+        with private.without_function_modes():
+            pairs = ((x.tensor, x.data, x.requires_grad) for x in self._states)
+            return any(now.requires_grad != was or Geometry.of(now) != Geometry.of(old) for now, old, was in pairs)
 
     def restore_elements(self) -> None:
         """Gives the tensors their elements again, and leaves it to each whether it requires a gradient."""

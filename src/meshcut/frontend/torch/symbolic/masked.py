@@ -128,6 +128,8 @@ class Masked:
         ):
             self.refuse()
         if function in _LOSSES or targets.dtype.is_floating_point:
+            if scores.ndim != targets.ndim:  # Each row would be compared with all the others.
+                self.refuse()
             each = self._like(function(scores._rows, targets._rows, reduction="none", **given))
             return each if reduction == "none" else getattr(each, reduction)()
         labels = self._kept(targets._rows, given.get("ignore_index", -100))

@@ -75,7 +75,8 @@ class _Rewriter(ast.NodeTransformer):
         return node
 
     def visit_IfExp(self, node: ast.IfExp) -> Any:
-        is_chosen, used = self._is_chosen(node), _names([node.body, node.orelse], ast.Load)
+        arms = [node.body, node.orelse]
+        is_chosen, used = self._is_chosen(node) and not _assigns(arms), _names(arms, ast.Load)
         self.generic_visit(node)
         return self._choice(node.test, node.body, node.orelse, used, node) if is_chosen else node
 
@@ -116,7 +117,7 @@ class _Rewriter(ast.NodeTransformer):
             middle, last = test.comparators
             halves = ast.Compare(test.left, test.ops[:1], [middle]), ast.Compare(middle, test.ops[1:], [last])
             test = ast.copy_location(ast.BoolOp(ast.And(), list(halves)), test)
-        if not isinstance(test, ast.BoolOp):
+        if not isinstance(test, ast.BoolOp) or _assigns(test.values[1:]):
             return test
         first, *others = test.values
         following = ast.copy_location(ast.BoolOp(test.op, others), test) if others[1:] else others[0]
@@ -145,6 +146,11 @@ def _in_scope(nodes: Sequence[ast.AST]) -> Iterator[ast.AST]:
         yield node
         if not isinstance(node, _SCOPES):
             yield from _in_scope(list(ast.iter_child_nodes(node)))
+
+
+def _assigns(nodes: Sequence[ast.AST]) -> bool:
+    """Tells whether some expressions have a `:=`. Only a statement's assignments are selected."""
+    return any(isinstance(each, ast.NamedExpr) for node in nodes for each in ast.walk(node))
 
 
 def _returns(node: ast.AST) -> bool:

@@ -36,9 +36,11 @@ from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.refusals import Undecided
 from meshcut.frontend.torch.tracing.loss_scaling import starts_at_zero
 from meshcut.frontend.torch.tracing.replay import Replay
-from meshcut.frontend.torch.tracing.session import Session
+from meshcut.frontend.torch.tracing.session import Session, storage_id
 from meshcut.project.own_code import installed_path
 
+_ALWAYS = ("hooks", "callbacks", "registries")
+"""The roots that any code may reach. They are copied, since a recording adds to them."""
 _SCALARS = (Number, Real, np.bool_)
 _OF_THE_SYSTEM = "exec fork kill link mkdir posix_spawn remove rename rmdir symlink system truncate"
 _EFFECTS = ("subprocess.", "socket.", "shutil.", *(f"os.{name}" for name in _OF_THE_SYSTEM.split()))
@@ -190,9 +192,10 @@ class _Fork:
         self._holds, self._frame, self._session, self._replay = holds, frame, session, replay
         self._assigned, self._kept, self.site = assigned, kept, (frame.f_code.co_filename, frame.f_lineno)
         self._seed, self._snapshots, self._states = torch.initial_seed(), list[Snapshot](), list[TensorStates]()
+        self._results: dict[tuple[int, int], tuple[Any, Any, Any]] = {}
         self.variables = self._look(assigned)
         """What the rewritten code is to assign next."""
-        always = {name: copy.copy(session.roots()[name]) for name in ("hooks", "callbacks", "registries")}
+        always = {name: copy.copy(session.roots()[name]) for name in _ALWAYS}
         self._watch(self._look(used) | always | SETTINGS)
         self.running = self._branch(holds)
 
@@ -212,7 +215,8 @@ class _Fork:
         def watching(function: Callable[..., Any]) -> Callable[..., Any]:
             def run(*args: Any, **kwargs: Any) -> Any:
                 if len(self._snapshots) == 1:
-                    self._watch(self._session.roots() | {"locals": dict(self._frame.f_locals)})
+                    roots = {name: x for name, x in self._session.roots().items() if name not in _ALWAYS}
+                    self._watch(roots | {"locals": dict(self._frame.f_locals)})
                 return function(*args, **kwargs)
 
             return run
@@ -228,8 +232,8 @@ class _Fork:
         """Ends a branch, and undoes it."""
         self.running.close()
         written = {id(x): x for states in self._states for x in states.written()}
-        if torch.initial_seed() != self._seed or any(each.has_other_flags() for each in self._states):
-            raise _Differs("one of them sets a seed, or changes which tensors are trained.")
+        if torch.initial_seed() != self._seed or any(each.has_other_forms() for each in self._states):
+            raise _Differs("one of them sets a seed, reshapes a tensor in place, or changes which tensors are trained.")
         if any(each.grad_fn for each in written.values()):
             raise _Differs("one of them writes to a tensor that needs a gradient. Use torch.cond.")
         left = _Left(self._look(self._assigned), {}, {key: (x, x.detach().clone()) for key, x in written.items()})
@@ -275,8 +279,17 @@ class _Fork:
         return self._selected(place.path, one, other)
 
     def _selected(self, name: str, one: Any, other: Any) -> Any:
+        """Two variables that hold one object after either branch must still do so."""
         if is_same(one, other):
             return one
+        if (key := (id(one), id(other))) not in self._results:
+            is_shared = any((x is one) != (y is other) for x, y, _ in self._results.values())
+            if is_shared and isinstance(one, list | dict):
+                raise _Differs(f"only one of them leaves the same object in `{name}` and in another variable.")
+            self._results[key] = one, other, self._joined(name, one, other)
+        return self._results[key][2]
+
+    def _joined(self, name: str, one: Any, other: Any) -> Any:
         if isinstance(one, _SCALARS) and isinstance(other, _SCALARS):
             return Number(torch.where(self._holds, _tensor_of(one), _tensor_of(other)))
         if all(isinstance(each, (torch.Tensor, *_SCALARS)) for each in (one, other)):
@@ -304,7 +317,11 @@ class _Fork:
             raise _Differs(f"they leave `{name}` with different shapes or dtypes.")
         one, other = (x if isinstance(x, torch.Tensor) else _tensor_of(x).to(like.dtype) for x in (one, other))
         result = torch.where(self._holds, one, other)
-        for each in given:
+        storages = set(map(storage_id, given))
+        sharing = [
+            z for *pair, z in self._results.values() for x in pair if torch.is_tensor(x) and storage_id(x) in storages
+        ]
+        for each in (*given, *sharing):
             if isinstance(each, tensors.TracedTensor):
                 tensors.entangle(result, each, refusals.selected_and_written())
         return result

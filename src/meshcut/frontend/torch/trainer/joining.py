@@ -4,6 +4,7 @@ That is so only for the losses listed here, which are certain to be the same for
 """
 
 import contextlib
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 from unittest import mock
@@ -20,6 +21,8 @@ _COLLATORS = ("DataCollatorForLanguageModeling", "DataCollatorForPreference")
 """These of TRL's pad on the right, and mask what they add."""
 _OF_WHOLE_BATCHES = {"aot", "aot_unpaired", "sft"}
 """The losses of DPO that are no mean over its pairs."""
+_FIXED_POSITIONS = {"default", "linear", "yarn", "llama3"}
+"""The kinds of rotary positions that do not depend on the longest row of a batch."""
 _PADDING = {"input_ids": 0, "attention_mask": 0, "labels": -100}
 
 
@@ -38,7 +41,8 @@ def _treats_rows_alone(trainer: Any) -> bool:
     kinds = {type(each) for each in trainer.model.modules()}
     is_altered = "_loss_function" in vars(base_of(trainer.model)) or any(map(is_users_class, kinds))
     has_norm = any(issubclass(each, torch.nn.modules.batchnorm._BatchNorm) for each in kinds)
-    return not (has_router or has_norm or is_altered or trainer.args.neftune_noise_alpha)
+    sees_length = not _FIXED_POSITIONS.issuperset(re.findall(r"'(?:rope_)?type': '(\w+)'", repr(config.to_dict())))
+    return not (sees_length or has_router or has_norm or is_altered or trainer.args.neftune_noise_alpha)
 
 
 def may_join_examples(trainer: Any, collator: Any, are_even: Callable[[], bool]) -> bool:
