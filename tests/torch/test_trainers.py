@@ -169,6 +169,16 @@ def test_anything_else_than_a_trainer_is_refused():
         meshcut.torch.from_trainer({"data": 1}, "trainer")
 
 
+@pytest.mark.processes
+def test_a_trainers_run_can_be_opened():
+    trainer = plain(max_steps=2)
+    trainer.eval_dataset = None
+    with meshcut.open(meshcut.torch.from_trainer({"data": 1}, trainer), run_dir="run") as run:
+        losses = [run.step()["loss"] for _ in range(2)]
+    trainer.train()
+    assert losses == pytest.approx([each["loss"] for each in trainer.state.log_history[:-1]], rel=1e-3)
+
+
 def commits_in(run):
     lines = file.read_text().split("\n")[:-1] if (file := Path(run, "events.jsonl")).exists() else []
     return [each for each in map(json.loads, lines) if each["event"] == "commit" and each["step"]]

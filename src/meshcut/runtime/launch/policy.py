@@ -24,12 +24,14 @@ def choose_policy(training: Training, cluster: Cluster, log: commits.CommitLog) 
 
 def with_options_of_job(policy: Policy, training: Training, options: Mapping[str, int], is_new: bool) -> Policy:
     """Returns the policy with a job's `run_options`, which a new run takes where the command gives none."""
+    if training.inspect or training.caller_port:
+        return policy
     if training.steps > options.get("steps", training.steps):
         raise BadInput(
             f"--steps is {training.steps}, and the job's schedule ends at step {options['steps']}. "
             "Give that, or lengthen the schedule, as with a trainer's max_steps."
         )
-    if not is_new or training.inspect or training.caller_port:
+    if not is_new:
         return policy
     return policy.choosing({name: value for name, value in options.items() if getattr(training, name) is UNSET})
 

@@ -63,7 +63,7 @@ def claim_of(
     imported = {kind.__module__ for module in paths for kind in type(module).__mro__}
 
     def elements_of(tensor: torch.Tensor, shows_batch: bool) -> np.ndarray | None:
-        if tensor.is_floating_point() and tensor.ndim:
+        if tensor.is_floating_point() and tensor.ndim and not shows_batch:
             return None
         if (value := replay.value(tensor)).is_known:
             return values.contents(value)
