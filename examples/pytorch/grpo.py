@@ -51,7 +51,7 @@ def score(sequences, prompts, answers):
     is_sampled = stops.cumsum(1) - stops.long() == 0
     texts = [tokenizer.decode(row[kept]) for row, kept in zip(sequences[:, LENGTH:], is_sampled, strict=True)]
     is_right = torch.tensor([str(a) in re.findall(r"\d+", text) for a, text in zip(answers, texts, strict=True)])
-    groups = (is_right - 0.01 * is_sampled.sum(1)).view(PROMPTS, GROUP)
+    groups = (is_right.float() - 0.01 * is_sampled.sum(1)).view(PROMPTS, GROUP)
     advantages = (groups - groups.mean(1, keepdim=True)) / (groups.std(1, keepdim=True) + 1e-4)
     mask = torch.cat([prompts["attention_mask"], is_sampled], 1)
     return {"ids": sequences, "mask": mask, "advantages": advantages.flatten(), "is_right": is_right}

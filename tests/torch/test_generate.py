@@ -1,6 +1,9 @@
 """Transformers' `generate` is one step in a loop that gives eager PyTorch's tokens, or is unrolled, or is refused."""
 
 import copy
+import shutil
+import subprocess
+import sys
 from functools import cache
 
 import jax
@@ -9,9 +12,11 @@ import pytest
 
 torch = pytest.importorskip("torch")
 import peft  # noqa: E402
+import tokenizers  # noqa: E402
 import transformers as hf  # noqa: E402
 
 import meshcut.torch  # noqa: E402
+from tests.support.examples import EXAMPLES  # noqa: E402
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 
 VOCABULARY, ROWS, PROMPT, NEW = 61, 5, 7, 14
@@ -249,3 +254,22 @@ def test_a_step_trains_on_what_it_generates():
     for name, tensor in wanted.items():
         if name.startswith("params/"):
             np.testing.assert_allclose(got[name], tensor, atol=1e-5, rtol=1e-4)
+
+
+@pytest.mark.processes
+def test_the_example_has_the_same_digest_after_a_resume(tmp_path):
+    words = {word: number for number, word in enumerate(["<pad>", "<s>", "</s>", *map(str, range(VOCABULARY - 3))])}
+    core = tokenizers.Tokenizer(tokenizers.models.WordLevel(words, "<s>"))
+    core.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
+    special = dict(pad_token="<pad>", eos_token="</s>", chat_template="{{ messages[0].content }}")
+    hf.PreTrainedTokenizerFast(tokenizer_object=core, **special).save_pretrained(tmp_path / "model")
+    hf.LlamaForCausalLM(hf.LlamaConfig(**SIZES | GROUPED)).save_pretrained(tmp_path / "model")
+
+    def printed(rounds):
+        flags = ["--name", "model", "--rounds", str(rounds), "--run-dir", "run"]
+        command = [sys.executable, EXAMPLES / "pytorch" / "grpo.py", *flags]
+        return subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True).stdout.splitlines()
+
+    whole = printed(3)
+    shutil.rmtree(tmp_path / "run")
+    assert printed(1)[-1] != whole[-1] and printed(3) == whole[1:] and len(whole) == 4
