@@ -33,5 +33,5 @@ With a scale for each row, the 70B in JAX takes 1.22 times its flops at 750 TFLO
 
 - Scales for blocks of 128 cannot be applied after a matmul, and XLA has no such kernel for H100s. That recipe multiplies in bfloat16, and gains nothing but narrow gathers.
 - A scale for a whole activation rules out microbatches and stages.
-- torchao is in an extra of its own, `dev-float8`. Without it the test of its recipes is skipped, and a wrapper of our own stands in.
+- torchao is in an extra of its own, `dev-float8`. CI does not install it, and tests a wrapper of our own in its place. `meshcut check benchmarks/large/small_torchao.py` compares its recipes with eager PyTorch.
 - torchao triples the operations that are recorded. [Another entry](published-plans.md) has the times.

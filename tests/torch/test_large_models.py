@@ -49,10 +49,10 @@ class Codes(torch.Tensor):
         return torch._scaled_mm(x.codes, y.codes, x.scale, y.scale, out_dtype=torch.float32)
 
 
-def float8_job(make_layer, forward):
+def float8_job(forward):
     def make():
         model = torch.nn.Sequential(torch.nn.Linear(32, 32, bias=False))
-        return make_layer(model), torch.optim.SGD(model.parameters(), 0.1)
+        return model, torch.optim.SGD(model.parameters(), 0.1)
 
     def step(model, optimizer, x):
         (loss := forward(model, x).float().square().mean()).backward()
@@ -67,18 +67,7 @@ def test_a_tensor_that_wraps_others_calls_its_own_operators():
     def forward(model, x):
         return model(x) + torch.mm(Codes(x, 1), Codes(model[0].weight.detach().T, 0))
 
-    result = meshcut.check(float8_job(lambda model: model, forward), virtual=True, force_rewrites=False)
-    assert result, result.failures
-
-
-@pytest.mark.parametrize("recipe", ["tensorwise", "rowwise"])
-def test_torchao_multiplies_in_8_bits_as_eager_pytorch_does(recipe):
-    float8 = pytest.importorskip("torchao.float8")
-    config = float8.Float8LinearConfig.from_recipe_name(recipe)
-    job = float8_job(lambda model: float8.convert_to_float8_training(model, config=config), lambda model, x: model(x))
-    matmuls = [op for op in trace_job(job)["step"].graph.walk() if op.name == "dot_general"]
-    assert matmuls and all(each.dtype.itemsize == 1 for op in matmuls for each in op.operands)
-    result = meshcut.check(job, virtual=True, force_rewrites=False)
+    result = meshcut.check(float8_job(forward), virtual=True, force_rewrites=False)
     assert result, result.failures
 
 
