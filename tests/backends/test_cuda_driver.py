@@ -1,5 +1,6 @@
 """What `CudaDriver` asks of NVIDIA's driver and of XLA, both of which are faked here."""
 
+import contextlib
 import ctypes
 import os
 import subprocess
@@ -41,7 +42,7 @@ def test_a_worker_waits_for_its_own_gpu_and_fixes_its_pool_at_the_cap(driver, mo
     monkeypatch.setattr(cuda, "copy_to_host_address", lambda: "copy")
     monkeypatch.setattr(_progress, "use_cuda", lambda *given: reporting.extend(given))
     reporting = []
-    client = driver.open(Group(None, rank=5, size=8, own_host="", key=b""), slot=1)
+    client = driver.open(Group(None, rank=5, size=8, own_host="", key=b"", cleanup=contextlib.ExitStack()), slot=1)
     wanted = {"visible_devices": [1], "memory_fraction": 0.4, "preallocate": True, "node_id": 5, "num_nodes": 8}
     assert wanted.items() <= client.items()
     assert os.environ["NCCL_RAS_ENABLE"] == "0" and reporting == ["page of 1", "copy"]
