@@ -1,11 +1,14 @@
 """A large group's coordination service runs beside rank 0's worker, and ends with it."""
 
+import asyncio
+import socket
 import subprocess
 import sys
 
 import psutil
 import pytest
 
+from meshcut.backends.jax.coordination import _forward
 from tests.runtime.commands import eventually, is_gone
 
 RANK_0 = """
@@ -34,3 +37,16 @@ def test_the_service_of_a_large_group_has_its_own_process_which_does_not_outlive
         finally:
             worker.kill()
     eventually(lambda: is_gone(service), 30)
+
+
+def test_forwarding_that_is_cancelled_leaves_no_task_to_print_a_traceback():
+    async def tasks_left() -> int:
+        one, other = socket.socketpair()
+        with one, other:
+            forwarding = asyncio.create_task(_forward(one, other))
+            await asyncio.sleep(0)
+            forwarding.cancel()
+            await asyncio.wait([forwarding])
+            return len(asyncio.all_tasks()) - 1
+
+    assert asyncio.run(tasks_left()) == 0

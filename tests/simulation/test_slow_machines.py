@@ -49,6 +49,17 @@ def test_a_machine_that_slows_to_a_quarter_gives_way_with_no_step_aborted_or_rep
     assert 40 - (reported_steps(world)[-1] - before) * step_s < 15
 
 
+@pytest.mark.parametrize("stolen", [0.05, 0.15])
+def test_the_report_of_a_slow_machine_comes_with_its_move_although_another_lags_a_little(stolen):
+    world = training(0.1)
+    world.machines["host1"].slowness, world.machines["host2"].stolen = 4.0, stolen
+    while not world.events("slow"):
+        world.run(0.05)
+    world.machines["host1"].slowness = 1.0
+    world.run(5)
+    assert slow_hosts(world) == moved_hosts(world) == ["host1"]
+
+
 def test_stolen_time_alone_is_evidence():
     world = training()
     world.machines["host2"].stolen = 0.3

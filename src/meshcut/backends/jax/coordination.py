@@ -162,10 +162,12 @@ async def _forward(one: socket.socket, other: socket.socket) -> None:
     one.setblocking(False)
     other.setblocking(False)
     copies = [loop.create_task(copy(one, other)), loop.create_task(copy(other, one))]
-    await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
-    for task in copies:
-        task.cancel()
-    await asyncio.gather(*copies, return_exceptions=True)
+    try:
+        await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
+    finally:  # If this is cancelled, its caller is about to close the sockets.
+        for task in copies:
+            task.cancel()
+        await asyncio.gather(*copies, return_exceptions=True)
 
 
 if __name__ == "__main__":

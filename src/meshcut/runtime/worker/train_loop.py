@@ -143,9 +143,9 @@ class Worker(Participant):
         if self._program.inspection and step == self._program.last_step:
             self._first_nans = self._inspect(generation, step, batches, self._program.inspection)
         metrics = self._step(join.rank, step, batches)
+        nan_changes = self._scan_state(generation, step, nans)
         own_s, network_s = self._clocks()
         spent_s = own_s - own_began_s, network_s - network_began_s
-        nan_changes = self._scan_state(generation, step, nans)
         self._check_memory(generation, processes.peak_resident_bytes())
         self._agent_link.apply(m.StepDone(generation, step, metrics, nan_changes, *spent_s))
 
