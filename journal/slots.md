@@ -98,6 +98,8 @@ A worker already read its whole state after every step, to count NaNs. So the qu
 So a kill costs 1.5 s or 2.2 s on average, and **21 of 24 kills met the target of one step and 1.5 s.** The budget does not quite pay for every step of this job, so some kills repeat a finished one.
 **The limit of 1.5% on steps without faults is not shown.** The means are 2.6% and 4.5% above 0.2.0's, but one build's runs differ by 20%. It still rests on the budget, which follows the measured passes.
 
+`kept_goodput --mesh data=2,model=2` kept 86.5% in one run on a host with three times as much work as cores, where the start alone took 40 s. So **95% is not shown.** Its six faults and a drain repeated three steps in all.
+
 What stands in the way now is the rescue's commit. It takes 2 s when four workers share a disk, and the first new step is reported only after it.
 
 ## Writing in place lost
