@@ -78,7 +78,7 @@ def test_a_worker_compiles_each_function_as_it_was_certified(monkeypatch):
 
     def load(**certified):
         functions = {name: SimpleNamespace(code=b"module {}", xla_options=each) for name, each in certified.items()}
-        bundle = SimpleNamespace(functions=functions, peak_bytes=1)
+        bundle = SimpleNamespace(functions=functions, peak_bytes=1, trials=())
         loaded.AcceleratorFunctions(bundle, SimpleNamespace(pjrt=client), "cuda")
 
     load(step={"a": 1}, evaluate={"b": 2})

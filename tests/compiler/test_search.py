@@ -97,7 +97,8 @@ def test_a_faster_plan_that_just_misses_the_cap_is_tried_again_with_less_room():
 
     def build(candidate):
         seconds = candidate.lower().timeline.seconds
-        return Built({}, SimpleNamespace(peak_bytes=next(peaks), predicted_step_s=seconds, functions={}))
+        times = {"predicted_step_s": seconds, "timeline_step_s": seconds}
+        return Built({}, SimpleNamespace(peak_bytes=next(peaks), functions={}, **times))
 
     builder = SimpleNamespace(build=build, cap_bytes=10**6, with_room=lambda _: builder)
     builder.first_budget_bytes = lambda cap_bytes, _: 0.87 * cap_bytes
