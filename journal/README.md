@@ -156,6 +156,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Reading and writing files of tokens](token-files.md)
 - [Schedules of batch sizes and lengths](schedules.md)
 - [New shapes and functions, with no restart](additions.md)
+- [`generate` as one step in a loop](generate.md)
 - [What follows from a loaded weight](initial-weights.md)
 - [Forks](forks.md)
 
