@@ -222,7 +222,10 @@ def test_a_plan_that_fits_by_luck_under_one_cap_is_found_under_every_larger_one(
     class Lucky(Builder):
         def build(self, candidate):
             bundle = SimpleNamespace(
-                peak_bytes=40e6 if self.room_bytes == 40e6 else 48e6, predicted_step_s=0, functions={}
+                peak_bytes=40e6 if self.room_bytes == 40e6 else 48e6,
+                predicted_step_s=0,
+                timeline_step_s=0,
+                functions={},
             )
             return Built({"call": candidate.lower()}, bundle)
 
@@ -240,7 +243,7 @@ def peak_if_one_cap_is_lucky(cap_bytes, lucky_bytes=48e6):
     class Lucky(Builder):
         def build(self, candidate):
             peak_bytes = 30_000_000 if self.room_bytes == lucky_bytes else 48_000_000
-            bundle = SimpleNamespace(peak_bytes=peak_bytes, predicted_step_s=0, functions={})
+            bundle = SimpleNamespace(peak_bytes=peak_bytes, predicted_step_s=0, timeline_step_s=0, functions={})
             return Built({"call": candidate.lower()}, bundle)
 
     request = Request(function, Mesh.of({"data": 1}), Options(cache=False), names_boundary=False)
