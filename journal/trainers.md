@@ -34,6 +34,12 @@ TRL logs `x.item() if count > 0 else 0.0` and `x[mask].sum()`. A library's Pytho
 
 The second branch starts from what the first has found, and a snapshot of what the branches name says what differs. So nothing is assumed about what a branch does.
 
+## A real model
+
+TRL's usual script, with three lines changed, tuned SmolLM2-135M-Instruct with LoRA and packing for ten steps on `data=2`. It ran once, on three cores that other work shared.
+Its losses and both evaluations' equal `train()`'s in the four digits that are printed, and its adapter's `B` matrices differ by 8e-6. The export opens with PEFT and generates.
+The first step came after 386 s, later ones took 4 to 6 s, and three more shapes took 23 to 37 s each to compile. The trainer's own script took 216 s in all. So the start is what to work on.
+
 ## Wrong guesses
 
 - **That a branch changes only what it names.** `loss.backward()` reaches every parameter, so a backward pass widens the snapshot.
@@ -41,4 +47,6 @@ The second branch starts from what the first has found, and a snapshot of what t
 - **That masking the result is enough.** `log(x[x > 0]) * w` gave `w` a NaN gradient from the elements that were left out. Each operand now passes through the mask.
 - **That a trainer's steps leave it as it was.** DPO turns checkpointing off and on for its reference, and Transformers adds a hook each time.
 - **That the tiny models of the tests stand for a real one.** SmolLM2's tokenizer has 49,000 merges, which every snapshot walked: the recording had taken five minutes and 8.8 GB when it was ended. And its table of positions, computed by PyTorch, differs in last bits from the recorded loader's, so its export was refused.
+- **That a stream needs no care.** An independent test found other batches than `train()`'s at a stream's end, with workers and with a shuffle. It also found that joined parts change `longrope`, and that `sync_gradients` was never false.
+- **That an `if` assigns only in its branches.** That test also got wrong answers from a `:=` in a test, from `t_()` in a branch, and from two variables that share a new list.
 - **That a folder's model is called as the step calls it.** TRL gives its patched `forward` an option that no reader does, so the proof leaves out such options.

@@ -38,6 +38,7 @@ class Annealing(hf.Trainer):
     def compute_loss(self, model, inputs, return_outputs=False, num_items_in_batch=None):
         loss, outputs = super().compute_loss(model, inputs, True, num_items_in_batch)
         loss = loss + min(self.state.global_step / 3, 1.0) * outputs.logits.square().mean() / len(self.train_dataset)
+        loss = loss * (1 + self.accelerator.sync_gradients)
         return (loss, outputs) if return_outputs else loss
 
 

@@ -163,7 +163,10 @@ def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: An
     parts, items = trainer.get_batch_samples(iter(parts), len(parts), args.device)
     trainer.current_gradient_accumulation_steps = len(parts)
     with _in_one_chunk(), requiring_count(trainer) if batches.joins_rows else contextlib.nullcontext():
-        loss = sum(trainer.training_step(model, part, items) for part in parts)
+        loss = 0
+        for number, part in enumerate(parts, 1):
+            trainer.accelerator.gradient_state._set_sync_gradients(number == len(parts))
+            loss = loss + trainer.training_step(model, part, items)
     trainer.current_gradient_accumulation_steps = None
     gradients = [each.grad for each in model.parameters() if each.grad is not None]
     norm = torch.nn.utils.get_total_norm(gradients)
