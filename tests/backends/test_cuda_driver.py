@@ -53,7 +53,7 @@ def test_a_gpu_that_stays_full_is_an_error(driver, monkeypatch):
     monkeypatch.setattr(cuda, "free_bytes", lambda index: 10**9)
     monkeypatch.setattr(drivers, "MEMORY_WAIT_S", 0)
     with pytest.raises(MeshcutError, match=r"GPU 0 has .* free"):
-        driver.open(Group(None, 0, 1, "", b""), slot=0)
+        driver.open(Group(None, 0, 1, "", b"", contextlib.ExitStack()), slot=0)
 
 
 TWO_LIBRARIES = """

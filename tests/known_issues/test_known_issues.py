@@ -59,7 +59,8 @@ def test_a_gpu_that_computes_slowly_is_named(tmp_path):
 def test_a_gpu_workers_memory_outside_the_pool_is_checked(monkeypatch):
     """NCCL has taken all of the GPU that the pool had left."""
     monkeypatch.setattr(cuda, "free_bytes", lambda index: 0)
-    bundle = Mock(target=TARGETS["h100"], engine="jax", process_bytes=1 << 40, loaded_process_bytes=1 << 40)
+    bounds = {"peak_bytes": 1 << 30, "process_bytes": 1 << 40, "loaded_process_bytes": 1 << 40}
+    bundle = Mock(target=TARGETS["h100"], engine="jax", **bounds)
     guard = MemoryGuard(bundle, Mock())
     guard.start()
     assert guard.overrun(0)
