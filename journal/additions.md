@@ -31,7 +31,7 @@ A tester found that a resume missed an edit that shows only for a later shape, a
 - A commit now has the hash of each shape's trace. It travels with the hashes of the batch, so it covers exactly the committed steps, under any leader.
 - The run has the cap that its plan was made for. Storing each addition's plan would not do, since a shape that first comes after the resume must also get the undisturbed run's plan.
 
-## `lengths`
+## Padding up to a few lengths was built, and taken out
 
 Padding up saves shapes, but is right only for a step that ignores the padding.
 
@@ -40,10 +40,10 @@ Padding up saves shapes, but is right only for a step that ignores the padding.
 | A list of models that honour `attention_mask` | The step's own arithmetic is where a mean over all positions comes in. |
 | A proof on the graph | It would have to know that a mask makes a softmax zero, and follow that zero through the backward pass. |
 | The first real step, both ways, on the workers | It needs a second copy of the state, under the cap. |
-| Both recordings on the host, for a few tokens and random weights | Chosen. It is evidence and no proof. |
+| Both recordings on the host, for a few tokens and random weights | Built, as `lengths=` ([the patch](additions/lengths.patch)). It is a sample and no proof. |
 
-A job that fails the trial is refused, and not run unpadded. Loaders would otherwise need the verdict, and the user would wait for shapes that they had asked to be spared.
-The first trial passed a step that reads the last token, because its rows ended in the padding of batch 0. Its tokens are now all real ones.
+A tester passed that trial with four jobs whose answers padding changes: an accuracy that random weights make zero, a small loss over all positions in bfloat16, the same with a weight that begins at zero, and a hinge.
+A collator's `pad_to_multiple_of` saves as many shapes, and is part of what the job means. So the option is gone.
 
 ## What it costs
 

@@ -70,6 +70,9 @@ memory gained nothing: 55.6 against 57.9 ms for 34 MB, and 28.5 against 27.5 for
 | The GRPO example, 52a2119f | 25.8 (24.8 to 28.0) | 11.2 (10.2 to 12.3) | 2.31 | **missed** |
 | The same, 8a1fd980 on an overloaded host | 81 (74 to 93) | 36 (30 to 43) | 2.27 | **missed** |
 
+With calls that begin before their check, the example took 22.0 ms against `jax.jit`'s 8.1 on an idle EPYC, which is no better. `run.weights()` has a third of its transport's speed, against an aim of half.
+The workers write a group, and only then does the agent send it, into memory that is new. Overlapping the two is the next thing to try.
+
 ## What the simulator found
 
 `python -m tests.simulation --driven` plays the usual faults under a caller that checks every answer. Of 7,500 schedules, 2,500 of them with drains, frozen leaves, wrong bits and more disk faults, five failed.

@@ -83,6 +83,8 @@ A start recorded the step three times, in the command and in each loader.
 - **An optimizer's update is recorded for two parameters of each kind,** and copied for the others (`updates.py`). It was nearly half of a recording. Nine optimizers gave the same fingerprints with and without.
 - An evaluation is no longer recorded again only because it has come upon a library's constants.
 
+From the command to the end of the first step of SmolLM2-135M, on 8 workers and 8 cores of an idle EPYC, a warm start fell from 44.7 s (44.6 to 47.5) to 34.0 s (33.6 to 36.3), with the same digest. Those are three runs each, in turn. **The aim of 15 s is missed.**
+
 A recording that is kept between starts was weighed. A loader must record in any case, since the tape compares with its own process's objects. So it would save only what the command does after that.
 
 ## What a step gets

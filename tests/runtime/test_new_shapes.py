@@ -91,6 +91,16 @@ def test_a_loop_is_refused_such_a_step_when_its_shape_comes_again(tmp_path):
             run.step(job.batch(2))
 
 
+def test_a_new_shape_does_not_get_a_constant_that_has_changed_since_the_start(tmp_path):
+    gain = [2]
+    job = meshcut.Job({"a": 1}, lambda key: 0.0, lambda _: np.ones(2), lambda s, x: (s + gain[0] * x.sum(), {}))
+    with meshcut.open(job, run_dir=tmp_path) as run:
+        run.step(np.ones(3))
+        gain[0] = 30
+        with pytest.raises(meshcut.BadInput, match="no longer computes what was compiled"):
+            run.step(np.ones(4))
+
+
 def test_a_resume_under_another_cap_has_the_same_bits(tmp_path):
     def loss(weights, x):
         for each in weights:

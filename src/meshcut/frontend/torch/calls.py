@@ -91,9 +91,7 @@ class TorchDialect:
 
     def batch(self, given: Any, step: int) -> dict[str, Any]:
         wall = self._wall()
-        batches = wall.recorded_run.phase_of(step).batches
-        given = batches.padded(given)
-        arrays = batches.flatten(given, "The batch")
+        arrays = wall.recorded_run.phase_of(step).batches.flatten(given, "The batch")
         wall.confirm(given, step, "this batch")
         return arrays | wall.scheduled(step)
 

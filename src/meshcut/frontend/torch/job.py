@@ -1,7 +1,7 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
 import inspect
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from typing import Any, TypeVar
@@ -17,7 +17,6 @@ from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.batches.delivery import Batches
-from meshcut.frontend.torch.batches.lengths import require_lengths
 from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.eager import EagerPyTorch
 from meshcut.frontend.torch.exports.describe import describe_folder
@@ -52,7 +51,6 @@ def job(
     # It gives each pass a new order; its cost was not measured. It is off as in PyTorch's DataLoader, so that a ported
     # loop sees the same batches. Turn it on where that loop has it (journal/switches.md).
     shuffle: bool = False,
-    lengths: Sequence[int] = (),
     evaluate: Callable[[Any, Any], Any] | None = None,
     eval_batch: Any = None,
     evaluations: Mapping[str, Evaluation] | None = None,
@@ -80,8 +78,6 @@ def job(
         schedule: Takes the optimizer and returns a scheduler.
         batch_size: How many examples of a dataset make a batch. `{0: 64, 1000: 256}` changes that at batch 1000.
         shuffle: Whether each pass over a dataset has a new order.
-        lengths: Numbers of tokens, up to the next of which `input_ids` and its labels and masks are padded. The job is
-            refused if a trial shows that padding changes its results.
         evaluate: Takes the model and a batch, and returns metrics. It runs in eval mode, without gradients.
         eval_batch: The same as `batch`, for `evaluate`.
         evaluations: Evaluations over whole data sets, by name. Their functions are like `evaluate`.
@@ -98,7 +94,6 @@ def job(
     batch_size = batch_size.get(0) if isinstance(batch_size, Mapping) else batch_size
     make_eval_batch = None if eval_batch is None else as_batch_function(eval_batch, batch_size, False, "eval_batch")
     require_evaluations(evaluations or {})
-    lengths = require_lengths(lengths)
     if batch_rules and schedule:
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
@@ -106,13 +101,12 @@ def job(
     seeds = SeedsOfJob()
 
     def translated() -> Job:
-        it = _Translation(Code(make, step, schedule, evaluate), preprocessing, seeds, pure, lengths)
-        eval_batches = it.batches(make_eval_batch, "eval_batch") if make_eval_batch else None
+        it = _Translation(Code(make, step, schedule, evaluate), preprocessing, seeds, pure)
+        eval_batches = Batches(make_eval_batch, "eval_batch") if make_eval_batch else None
         if evaluate and eval_batches:
             it.evaluations["evaluate"] = evaluate, eval_batches
         sets = {name: it.add_evaluation(name, each) for name, each in (evaluations or {}).items()}
-        unpadded = {name: (f, Batches(x.function, x.name, 0, x.is_numbered)) for name, (f, x) in it.evaluations.items()}
-        original = EagerPyTorch(it.code, Batches(make_batch, "batch"), unpadded, lambda: it.program(0).dtypes)
+        original = EagerPyTorch(it.code, Batches(make_batch, "batch"), it.evaluations, lambda: it.program(0).dtypes)
 
         def for_shapes(number: int) -> Job:
             program = partial(it.program, number)
@@ -139,7 +133,7 @@ def job(
             )
 
         first: Job = for_shapes(0)
-        it.shapes += [it.batches(make_batch, "batch", number) for number in (0, *first.shape_changes)]
+        it.shapes += [Batches(make_batch, "batch", number) for number in (0, *first.shape_changes)]
         return first
 
     return translated()
@@ -166,11 +160,8 @@ class _OfProgram(Evaluation):
 class _Translation:
     """Records the user's code when it is first needed."""
 
-    def __init__(
-        self, code: Code, tokenizer: Preprocessing, seeds: SeedsOfJob, is_pure: bool, lengths: Sequence[int]
-    ) -> None:
+    def __init__(self, code: Code, tokenizer: Preprocessing, seeds: SeedsOfJob, is_pure: bool) -> None:
         self.code, self._tokenizer, self._seeds = code, tokenizer, seeds
-        self.batches = partial(Batches, lengths=lengths)
         self._is_pure, self.shapes = is_pure, list[Batches]()
         """The batch function, once for each of its shapes."""
         self.evaluations: dict[str, tuple[Callable[[Any, Any], Any], Batches]] = {}
@@ -187,7 +178,7 @@ class _Translation:
 
         make = given.data if inspect.isroutine(given.data) else lambda number: whole().batch(number)
         function = SET_PREFIX + name
-        self.evaluations[function] = given.evaluate, self.batches(make, f"{name}'s batch", is_numbered=True)
+        self.evaluations[function] = given.evaluate, Batches(make, f"{name}'s batch", is_numbered=True)
 
         def batch(number: int) -> Any:
             return self.wall.evaluation_batch(function, number, steps=1)

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
@@ -15,10 +15,19 @@ import msgspec
 from msgspec.structs import replace
 
 from meshcut import compiler, rpc
-from meshcut.backends.additions import Addition, beside, fits, other_shapes, with_additions, worst_bounds
+from meshcut.backends.additions import (
+    Addition,
+    beside,
+    fits,
+    name_with_shapes,
+    other_shapes,
+    with_additions,
+    worst_bounds,
+)
 from meshcut.backends.executable import BOUNDS, SET_PREFIX, SHAPES, Bundle, own_name
 from meshcut.compiler import additions
 from meshcut.compiler.additions import compile_addition
+from meshcut.compiler.plan_file import PlanFile
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError
 from meshcut.frontend.function import TracedFunction
 from meshcut.frontend.reshaping import Reshaper
@@ -45,8 +54,10 @@ Announce = Callable[..., None]
 class PlanAdditions:
     """The additions to one of a run's plans. Only the thread that may run the job's code may make one."""
 
-    def __init__(self, job: Job, bundle: Bundle, options: compiler.Options, announce: Announce) -> None:
-        self.bundle, self._announce = bundle, announce
+    def __init__(
+        self, job: Job, bundle: Bundle, plan_file: bytes, options: compiler.Options, announce: Announce
+    ) -> None:
+        self.bundle, self._plan_file, self._announce = bundle, plan_file, announce
         self.bounds: dict[str, int] = {name: getattr(bundle, name) for name in BOUNDS}
         """The worst figures that a worker can have with the additions so far."""
         self.job, self.options = job, options
@@ -86,6 +97,7 @@ class PlanAdditions:
                 raise BadInput(
                     "The step is not what it was for these shapes. Undo that, or add --allow-change program."
                 )
+            self._require_as_at_start(function)
             self.add(name, traced, f"`{function}`")
             self.metric_shapes[name] = traced.result_shapes[1] if function == "step" else traced.result_shapes
         except MeshcutError as error:
@@ -98,6 +110,18 @@ class PlanAdditions:
         with self.tracing():
             traced = self.reshaper.trace(name)
         return traced, self.recorded.get(name) in (None, _graph_hash(traced))
+
+    def _require_as_at_start(self, function: str) -> None:
+        """Refuses a function that reads something which has changed since the run began. PyTorch's has its tape."""
+        if self.job.dialect or self.options.saved:
+            return
+        first = name_with_shapes(function, [leaf.shape for leaf in self.bundle.batch_of(function)])
+        now, stored = self._trace(first)[0].fingerprint, PlanFile.decode(self._plan_file).functions.get(function)
+        if stored and now.is_exact and now.digest != stored.fingerprint:
+            raise BadInput(
+                f"`{function}` no longer computes what was compiled for the first shapes. A file or a variable that it "
+                "reads has changed since then. Read that once, in `build`, or put it in the batch."
+            )
 
     def find_change(self) -> str | None:
         """Traces the step for all the shapes that are `recorded`, and describes the first for which it differs."""
@@ -165,11 +189,11 @@ def _without_code(addition: Addition, bundle: Bundle) -> Addition:
 class Additions:
     """The additions to all of a run's plans."""
 
-    def __init__(self, job: Job, bundle: Bundle, options: compiler.Options, results: Mapping[str, Any]) -> None:
-        """`results` are the `Compiled.result_shapes` of the run's own plan."""
-        self._job, self._options = job, options
+    def __init__(self, job: Job, bundle: Bundle, options: compiler.Options, compiled: compiler.Compiled) -> None:
+        """`compiled` is the run's own plan."""
+        self._job, self._options, results = job, options, compiled.result_shapes
         self.announce: Announce = lambda **_: None
-        self.own = PlanAdditions(job, bundle, options, self._announce)
+        self.own = PlanAdditions(job, bundle, compiled.plan_file, options, self._announce)
         self.own.reshaper.note_results(results["init"], results["step"][0])
         self.own.metric_shapes["step"], self.own.records = results["step"][1], True
         self._by_plan = {"": self.own}
@@ -225,5 +249,5 @@ class Additions:
                     raise DoesNotFit(
                         f"On {Mesh.of(plan.mesh)} a new shape cannot be compiled, since the step reads the mesh."
                     )
-            self._by_plan[name] = PlanAdditions(job, bundle, self._options, self._announce)
+            self._by_plan[name] = PlanAdditions(job, bundle, plan.stored.plan_file, self._options, self._announce)
         return self._by_plan[name]

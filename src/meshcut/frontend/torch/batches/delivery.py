@@ -8,7 +8,7 @@ import copy
 import dataclasses
 import enum
 import operator
-from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from functools import cached_property, partial
 from typing import Any
 
@@ -18,7 +18,6 @@ import torch
 
 from meshcut.data import Rows
 from meshcut.errors import BadInput, BrokenRule
-from meshcut.frontend.torch.batches.lengths import padded_up, per_token
 from meshcut.frontend.torch.private import without_function_modes, without_modes
 from meshcut.frontend.torch.state.changes import definition_of
 from meshcut.frontend.torch.state.settings import keeping_settings
@@ -236,31 +235,15 @@ def _as_slice(numbers: range) -> slice:
 class Batches:
     """One of a job's batch functions, as one that returns a flat dict of arrays."""
 
-    def __init__(
-        self,
-        function: Callable[[int], Any],
-        name: str,
-        number: int = 0,
-        is_numbered: bool = False,
-        lengths: Sequence[int] = (),
-    ) -> None:
+    def __init__(self, function: Callable[[int], Any], name: str, number: int = 0, is_numbered: bool = False) -> None:
         """The step is recorded for the batch of this `number`. If it `is_numbered`, a batch has its own as a leaf."""
         self.function, self.name, self.number, self.is_numbered = function, name, number, is_numbered
-        self.lengths = lengths
-
-    def padded(self, batch: Any) -> Any:
-        """Returns a batch with its rows of tokens padded up to the next of the `lengths`."""
-        if not self.lengths:
-            return batch
-        names = per_token(leaves_of(batch))
-        with without_modes(), without_function_modes():
-            return map_leaves(lambda name, x: padded_up(name, x, self.lengths) if name in names else x, batch)
 
     def raw(self, number: int) -> Any:
         """Returns a batch as the user's function does."""
         remedy = "It must take a step's number and return arrays."
         with user_code(f"calling {self.name}({number})", remedy), keeping_settings(self.name, self.function):
-            return self.padded(self.function(number))
+            return self.function(number)
 
     @cached_property
     def first(self) -> Any:
@@ -299,7 +282,7 @@ class Batches:
     def make(self, number: int) -> tuple[Any, dict[str, Any]]:
         """Returns a batch as the user's function does, and its arrays."""
         self.prepare()  # This comes first, because the user's function may reuse its buffers.
-        batch = self.padded(self.function(number))
+        batch = self.function(number)
         arrays = self.flatten(batch, f"{self.name}({number})")
         return batch, arrays | {NUMBER: np.int32(number)} if self.is_numbered else arrays
 

@@ -25,7 +25,6 @@ from meshcut.errors import BadInput, BrokenRule, DataFault
 from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, leaves_of
 from meshcut.frontend.torch.recording import reshaping
 from meshcut.frontend.torch.recording.originals import Originals
-from meshcut.frontend.torch.recording.padding_trial import require_harmless_padding
 from meshcut.frontend.torch.recording.recorded import Phase, Recorded
 from meshcut.frontend.torch.recording.recorded_run import RecordedRun
 from meshcut.frontend.torch.recording.recorder import SCHEDULED
@@ -197,9 +196,6 @@ class Wall:
             self.scheduled(0, moves=True)
         with _unless_short():
             self._require_deaf_to_calls(batches)
-        if batches.lengths:
-            with self.as_recorded():
-                require_harmless_padding(self.recorded_run)
 
     def _sample(self, number: int) -> list[int]:
         """Makes a batch, and returns the hashes of its arrays. Of lazy rows it loads one."""
