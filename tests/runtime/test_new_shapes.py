@@ -50,6 +50,7 @@ def test_a_run_equals_one_device_and_restarts_nothing(tmp_path, flags):
     assert (
         result["measured_process_bytes"] <= result["process_bytes"] == max(each["process_bytes"] for each in compiled)
     )
+    assert all(each["memory_bytes"] <= (each["process_bytes"] or np.inf) for each in events(tmp_path, "usage"))
     assert result["measured_sent_bytes"] <= result["sent_bytes"] or "jax" in flags
 
 
@@ -98,6 +99,20 @@ def test_a_new_shape_does_not_get_a_constant_that_has_changed_since_the_start(tm
         run.step(np.ones(3))
         gain[0] = 30
         with pytest.raises(meshcut.BadInput, match="no longer computes what was compiled"):
+            run.step(np.ones(4))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the first shapes are traced again.")
+def test_a_constant_that_only_later_shapes_read_may_not_change_either(tmp_path):
+    gain = [2]
+
+    def step(total, x):
+        return total + (gain[0] if len(x) > 2 else 1) * x.sum(), {}
+
+    with meshcut.open(meshcut.Job({"a": 1}, lambda key: 0.0, lambda _: np.ones(2), step), run_dir=tmp_path) as run:
+        run.step(np.ones(3))
+        gain[0] = 30
+        with pytest.raises(meshcut.BadInput):
             run.step(np.ones(4))
 
 

@@ -44,6 +44,7 @@ class Relay:
 
     def __init__(self, service: EventLoop, secret: rpc.Secret) -> None:
         self._service, self._secret = service, secret
+        self.has_served = False
         self._files: dict[Hashable, asyncio.Task[BinaryIO]] = {}
 
     async def file_of(self, source: rpc.Address, request: FetchAddition) -> BinaryIO:
@@ -58,6 +59,7 @@ class Relay:
 
     async def bytes_of(self, source: rpc.Address, request: FetchAddition) -> mmap.mmap:
         """Returns the answer to a request."""
+        self.has_served = True
         return mmap.mmap((await self.file_of(source, request)).fileno(), 0, access=mmap.ACCESS_READ)
 
     def forget(self) -> None:
