@@ -11,9 +11,7 @@ from jax.sharding import PartitionSpec as P
 import meshcut
 
 
-def build(
-    mesh, hurry="", rate="0.05", fails_at="", short_at="", busy_at="", spins="0", pace_s="0.2", slower_from="inf"
-):
+def build(mesh, hurry="", rate="0.05", fails_at="", flat_at="", busy_at="", spins="0", pace_s="0.2", slower_from="inf"):
     """Batches come slowly until the file `hurry` exists, so a run lasts as long as its test needs.
 
     While there is a file `hurry`.held, none comes from 100 after `slower_from` on.
@@ -31,7 +29,7 @@ def build(
             time.sleep(0.05)
         if str(step) == fails_at:
             raise KeyError("no such shard")
-        x = np.random.default_rng(step).standard_normal((7 if str(step) == short_at else 14, 10))
+        x = np.random.default_rng(step).standard_normal(7 if str(step) == flat_at else (14, 10))
         return {"x": x, "spins": np.int32(2**30 if str(step) == busy_at else int(spins))}
 
     def loss(weights, x):

@@ -126,7 +126,9 @@ def test_a_second_train_is_refused_and_nothing_outlives_a_killed_one(tmp_path, s
         assert run.result()["state_digest"] == undisturbed["state_digest"]
 
 
-@pytest.mark.parametrize(("setting", "message"), [("fails_at=13", "no such shard"), ("short_at=13", "[7, 10]")])
+@pytest.mark.parametrize(
+    ("setting", "message"), [("fails_at=13", "no such shard"), ("flat_at=13", "[7], not float32[14, 10]")]
+)
 def test_a_bad_batch_ends_the_run_with_the_work_before_it_committed(tmp_path, setting, message):
     with train(tmp_path, "--set", setting, "--commit-every", 10) as run:
         assert message in run.refusal(exit_code=1)
