@@ -131,6 +131,26 @@ def test_a_stream_is_read_in_the_trainers_order(options):
     assert [each["loss"] for each in got.metrics] == pytest.approx(wanted, rel=1e-3)
 
 
+def assert_logs_alike(trainer, metric):
+    trainer.eval_dataset = None
+    job = meshcut.torch.from_trainer({"data": 1}, trainer)
+    got = [each[metric] for each in translated(job, initial_state(job), trainer.args.max_steps).metrics]
+    trainer.train()
+    assert got == pytest.approx([each[metric] for each in trainer.state.log_history[:-1]], rel=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A step is not told where a pass over a stream ends.")
+def test_the_epoch_of_a_stream_counts_its_passes():
+    trainer = plain(rows=4, max_steps=2)
+    trainer.train_dataset = trainer.train_dataset.to_iterable_dataset()
+    assert_logs_alike(trainer, "epoch")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The parts of the step are computed at once.")
+def test_a_mean_over_tokens_is_logged_as_the_mean_over_the_parts():
+    assert_logs_alike(sft(max_steps=1), "entropy")
+
+
 def test_parts_stay_apart_if_the_models_positions_depend_on_the_longest_row():
     trainer = plain()
     assert TrainingBatches(trainer, trainer.get_train_dataloader()).joins_rows
