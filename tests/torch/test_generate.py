@@ -107,6 +107,16 @@ def test_greedy_tokens_are_eager_pytorchs_with_or_without_padding(name):
     assert len(models.recordings) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A compiled function's results have fixed shapes.")
+def test_the_result_ends_with_its_longest_row():
+    def width(model, ids, mask):
+        tokens = model.generate(ids, attention_mask=mask, max_new_tokens=NEW, eos_token_id=list(range(3, VOCABULARY)))
+        return torch.ones_like(tokens).sum()
+
+    models = both("llama")
+    assert models.call(width, *prompts()) == width(models.model, *prompts())
+
+
 def test_lora():
     Both("llama", with_lora).compare((0, 1), eos_token_id=STOPS)
 
