@@ -46,7 +46,7 @@ Each change by itself, on a machine with twice as many busy threads as cores, so
 
 | Change | Before | After |
 |---|--:|--:|
-| A barrier after `top_k`. XLA merged the slice of the k-th value into its pattern, and sorted the whole row. Four rows of 49,152 | 67 ms | 0.9 ms |
+| A barrier after `top_k` (9395fe0e), **since taken out**, because it crashed XLA where ranked candidates are merged. XLA merged the slice of the k-th value into its pattern, and sorted the whole row. Four rows of 49,152 | 67 ms | 0.9 ms |
 | Drawing a block, and then a token in it. The noise alone took 2.6 ms | 49,152 draws a row | 448 |
 | Storing the cache by position. It was transposed whole for each token | 29% of the profile in XLA's code | No copy in the loop's HLO |
 | A kernel for up to 16 rows, which reads the weights in order and transposes in registers. It gives the same bits. 17 rows take the old one | 4.5 GB/s (17 rows) | 5.9 (16 rows), 8.8 (4 rows), of 9.9 |

@@ -176,14 +176,14 @@ def test_all_that_is_wrong_with_the_data_is_refused_at_once_and_before_the_step_
 
 
 def test_all_evaluations_are_refused_at_once():
-    def branching(model, batch):
-        return {"is_small": 1 if model(batch["input_ids"]).sum() < 0 else 2}
+    def counting(model, batch):
+        return {"is_small": len(model(batch["input_ids"]).unique()) < 2}
 
     def hiding(model, batch):
         with contextlib.suppress(Exception):
             return {"count": len(model(batch["input_ids"]).nonzero().tolist())}
 
-    functions = {"one": branching, "sound": lambda *_: {}, "other": hiding}
+    functions = {"one": counting, "sound": lambda *_: {}, "other": hiding}
     sets = {name: meshcut.Evaluation(function, [batch(0)]) for name, function in functions.items()}
     with pytest.raises(BadInput, match=r"(?s)2 problems.*is_small.*nonzero"):
         initial_state(meshcut.torch.job({"data": 1}, bag, step_of_bag, batch, evaluations=sets))
