@@ -1,7 +1,7 @@
 # Attention kernels for GPUs
 
 **The problem.** Since [plain code lost cuDNN](bugs/k06_cudnn_rounds_plain_attention.md), attention on GPUs was a loop of plain operations. In the compiled modules it was half of the 18B step and three quarters of the 1B's,
-with a read by the host for every block. **No GPU could be had for this work, so every time below is an estimate.** Errors were measured on CPUs.
+with a read by the host for every block. **We had a GPU only at the very end, for 150 s.** So all but [the last section](#on-one-h200) are estimates, and errors that were measured on CPUs.
 
 ## Which code may have cuDNN
 
@@ -69,3 +69,17 @@ With the other changes of 0.3.0 they are 1.727 and 0.543 s. **The 18B step misse
 goes to adding gradients in a fixed order in float32. JAX's sums happen inside NCCL, which this estimate counts as free.
 
 The planner prices cuDNN at the 353 TFLOP/s that [its deterministic mode once measured](first-gpu.md). The exact kernel is priced at 11/7 of the time of cuDNN's fastest mode, which is a guess.
+
+## On one H200
+
+[These results](../benchmarks/results/gpu_kernels_h200.txt) are from one run, with JAX 0.11.2 and cuDNN 9.19. We had changed nothing since the emulator.
+
+- **The exact kernel ran at the first try,** in all 13 cases: windows, documents, grouped heads, a cap, sinks, a length of 1,000, and heads of 64 to 256. It gave the same bits twice, and was within 0.25% of the loop.
+- It reaches 361 TFLOP/s on causal heads of 128, where deterministic cuDNN has 392 and the loop 36. Its 11 matmuls thus run at 567, against up to 769 for cuBLAS in the same run.
+- **Our guess that cuDNN is the faster wherever it applies is wrong for windows.** Its deterministic backward pass clears and reads all the scores, so it took 8.2 ms where the exact kernel took 3.4. That version fails the trial anyway. We could not time 9.25.
+- **The trial did its work.** It found cuDNN's workspace to be 8.6 GB where the plan had 604 MB, and the run was planned again with the exact kernel. The first step ended 39 s after the command.
+- The 1B step took a median of 532 ms. The GPU was busy for 515 ms of the profiled step's 517: 177 in attention, 241 in matmuls and 97 in the rest. The model's flops need 309 ms at 769 TFLOP/s.
+- **The prices are too high, and we have not yet changed them.** The exact kernel costs 1.66 matmul flops where the planner has 2.05, and the step was predicted at 0.64 s.
+- Heads of 256 reach only 242 TFLOP/s, since the keys' and the values' gradients take a kernel each.
+
+The machine was gone before tuned JAX, compiled PyTorch, and the kill and the pause could run.
