@@ -10,7 +10,7 @@ import meshcut
 
 def build(mesh, rows="4"):
     def layer(x, weight):
-        scores = 50 * jnp.tanh((x @ weight) @ x.mT / 50)  # The soft cap keeps this attention from being fused.
+        scores = jax.nn.soft_sign((x @ weight) @ x.mT / 50) * 50  # This keeps the attention from being fused.
         return x + jax.nn.softmax(scores) @ x, None
 
     def loss(weights, x):

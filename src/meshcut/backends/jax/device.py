@@ -23,7 +23,7 @@ import jax
 import numpy as np
 from msgspec.structs import replace
 
-from meshcut import _gloo, _kernels, _progress
+from meshcut import _gloo, _progress
 from meshcut.backends.executable import Bundle
 from meshcut.backends.interface import (
     Block,
@@ -153,14 +153,14 @@ class XlaDevice:
             return False
         if self._fault and self._fault.kind is FaultKind.HANG:
             return False
-        _kernels.set_halted(True)
+        _halt_kernels(True)
         _gloo.cut()
         closing = self._thread.submit(self._close)
         return bool(wait([closing], LEAVE_WITHIN_S).done) and closing.exception() is None
 
     def _close(self) -> None:
         """Ends the generation's clients and all that serves them, on XLA's calling thread once that is free."""
-        _kernels.set_halted(False)
+        _halt_kernels(False)
         del self._runner
         self._client, self._called = None, set()
         gc.collect()  # The tracebacks of the abort refer to arrays, which keep their client alive.
@@ -366,3 +366,9 @@ def _reserve_port(setup: DeviceSetup) -> socket.socket:
         return listen_on_first(setup.bind_host, setup.ports, queue_callers)
     except OSError as error:
         raise NoPort(setup.bind_host, error) from None
+
+
+def _halt_kernels(is_halted: bool) -> None:
+    """Stops or allows Meshcut's CPU kernels. This backend also works without them."""
+    if kernels := sys.modules.get("meshcut._kernels"):
+        kernels.set_halted(is_halted)
