@@ -1,4 +1,4 @@
-# An image with Meshcut, for `meshcut submit --kubernetes`. docs/kubernetes.md adds a job to it.
+# An image with Meshcut, for `meshcut submit --kubernetes`. docs/submit.md adds a job to it.
 #
 #     docker build -t meshcut .
 #     docker build -t meshcut --build-arg EXTRAS=cloud,cuda --build-arg PACKAGES='jax[cuda12]' .

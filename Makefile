@@ -16,6 +16,8 @@ ACCELERATORS_INSTALLED := $(ACCELERATORS)/.installed
 # The lowest releases of the libraries that pyproject.toml allows.
 LOWEST := $(VENV)/lowest
 LOWEST_INSTALLED := $(LOWEST)/.installed
+# Transformers imports torchao wherever it finds it, which takes seconds. So only its own tests put this on their path.
+TORCHAO_INSTALLED := $(INSTALLED:.installed=torchao/.installed)
 DEMO_RUN := runs/demo
 
 # How much runs at once follows from the machine's cores and memory. No recipe may call $(shell): make 4.3 overlooks a
@@ -89,7 +91,7 @@ mypy lint-imports: $(INSTALLED)
 	@$(PHASES) run $@ $(IDLE) $(PYTEST) -q -n $(JOBS) --timeout 1800 -m "not processes" --junitxml build/phases/$@.xml
 
 test-oldest: oldest-processes oldest-idle
-oldest-processes oldest-idle: $(INSTALLED) system-packages
+oldest-processes oldest-idle: $(INSTALLED) $(TORCHAO_INSTALLED) system-packages
 oldest-%: PYTEST = $(BIN)/pytest --ignore tests/accelerators
 
 # This compiles for GPUs and TPUs, and needs neither.
@@ -164,6 +166,9 @@ $(INSTALLED_FOR_DEMO): $(BUILD_INPUTS) | $(BIN)/pip
 $(INSTALLED): $(INSTALLED_FOR_DEMO)
 	@$(BIN)/pip show -q meshcut
 	$(call install,install-dev,$(VENV),-c constraints.txt "meshcut[$(EXTRAS)]")
+
+$(TORCHAO_INSTALLED): $(INSTALLED)
+	$(call install,install-torchao,$(VENV),-c constraints.txt --no-deps --upgrade --target $(@D) torchao)
 
 # $(call copy-meshcut,ENVIRONMENT)
 # An environment with the same Python starts with a copy of the built Meshcut.

@@ -50,7 +50,7 @@ def time_resumes(folder: Path, late: int) -> None:
         return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
     def seconds_to_a_step(first: int, steps: int) -> float:
-        """Stops the command soon after that step, since the audit goes on to read all earlier batches."""
+        """Stops the command soon after that step, since the recheck goes on to read all earlier batches."""
         with open(folder / f"run-{first}" / "events.jsonl") as events:
             events.seek(0, os.SEEK_END)
             began_at, command = time.time(), start(first, steps)

@@ -3,6 +3,7 @@
 Both sides are compiled by XLA for described H100s, with the same options. The *floor* is a roofline over the compiled
 kernels, with communication free (peer/xla_estimates.py). Meshcut gets the plain code, and its modules include their
 checksums. JAX gets the best of several choices of what to keep that fits in 32 GB.
+"With waits" adds the time that the compiled order waits for its collectives, which is what Meshcut plans for.
 
 It needs meshcut[cuda], and for the libraries' models published/requirements.txt.
 """
@@ -33,6 +34,7 @@ COLUMNS = {
     "matmuls_s": "matmuls",
     "attention_s": "attention",
     "other_s": "the rest",
+    "replayed_s": "with waits, s",
     "peak_gb": "peak, GB",
     "collectives": "collectives",
     "groups": "groups",
@@ -123,6 +125,7 @@ def estimate(command: list, arguments: str, is_causal: bool = False) -> dict[str
     report = compile_module(module, TARGETS["h100"], devices, with_hlo=True)
     parts = xla_estimates.roofline_parts(report.hlo, is_causal)
     figures = parts | xla_estimates.gpu_collectives(report.hlo, devices)
+    figures["replayed_s"] = xla_estimates.replayed_seconds(report.hlo, devices)
     return figures | {"floor_s": sum(parts.values()), "peak_gb": report.device_bytes / 1e9}
 
 

@@ -112,8 +112,10 @@ def print_figures(submitted: float, faults: list[tuple[str, float]], events: lis
         before = [step for step in steps if step["time"] < resume["time"]]
         standstills_s.append(steps[len(before)]["time"] - before[-1]["time"] - step_s)
         print(f"{name:<18}{standstills_s[-1]:>16.1f}{before[-1]['step'] - resume['step']:>12}")
-    print(f"Goodput kept: {last['step'] * step_s / wall_s:.1%}. The target is 93%.")
-    print(f"Estimate for the 18B step and a failure every 12 h: {project(max(standstills_s)):.1%}. The target is 98%.")
+    print(f"Goodput kept: {last['step'] * step_s / wall_s:.1%}. The target is 95%.")
+    if standstills_s:
+        estimate = project(max(standstills_s))
+        print(f"Estimate for the 18B step and a failure every 12 h: {estimate:.1%}. The target is 98%.")
 
 
 def project(standstill_s: float) -> float:

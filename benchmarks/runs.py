@@ -71,7 +71,7 @@ class Torch:
     name = "pytorch"
 
     def command(self, cache: Path, commit_every: int | None, steps: int, faulty: bool) -> list[str]:
-        return [sys.executable, str(PEER / "torch_train.py")]
+        return [sys.executable, str(PEER / "torch_train.py"), "--use", "compile", "onednn"]
 
 
 System = Meshcut | Jax | Torch

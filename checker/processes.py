@@ -6,13 +6,13 @@ from pathlib import Path
 
 
 def status(pid: int) -> dict[str, str] | None:
-    """The fields of /proc/PID/status, or None once the process has ended."""
+    """The fields of /proc/PID/status, or None once the process has ended, even if a thread now has its id."""
     try:
         text = Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return None
     fields = {name: value.strip() for name, _, value in (line.partition(":") for line in text.splitlines())}
-    return fields if "VmHWM" in fields else None
+    return fields if "VmHWM" in fields and int(fields["Tgid"]) == pid else None
 
 
 def is_running(pid: int) -> bool:

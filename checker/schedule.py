@@ -19,7 +19,10 @@ REWRITTEN = replace(LAYERED, flags=("--microbatches=2", "--memory=20MB"), jax_fl
 STAGED = replace(LAYERED, flags=("--stages=3",))
 KEPT = replace(LIGHT, commit_every=30, settings={**LIGHT.settings, "pace_s": "0.15"})
 """Its commits are so far apart that a recovery shows whether it has begun from slots."""
+GUARDED = replace(KEPT, commit_every=7, settings={**LIGHT.settings, "pace_s": "1.5"})
+"""Its steps are so long that partners copy its slots even on a busy machine."""
 WORKLOADS = {
+    "guarded": GUARDED,
     "kept": KEPT,
     "light": LIGHT,
     "heavy": HEAVY,
@@ -50,6 +53,7 @@ LAYOUTS = {
     "audited": Layout(machines=3, spares=2, is_audited=True),
     "kept-shared": Layout(machines=3, job="kept"),
     "kept-local": Layout(machines=3, local_disks=True, job="kept"),
+    "guarded": Layout(machines=3, spares=1, job="guarded"),
     "shrinking": Layout(machines=3, min_workers=2),
     "shrinking-local": Layout(machines=3, local_disks=True, min_workers=4),
 }
@@ -62,6 +66,7 @@ HEAVY_MOVES = {
 SLOT_MOVES = {
     "kept-shared": [["kill-worker-with-slots"], ["torn-slots"], ["mixed-slots"], ["kill-worker", "kill-coordinator"]],
     "kept-local": [["kill-coordinator-with-slots"], ["stale-slots"], ["missing-slots"], ["kill-worker", "kill-worker"]],
+    "guarded": [["kill-machine-with-slots"], ["pause-machine-with-slots"], ["torn-copies"]],
 }
 MOVES_IN_A_RUN = 10
 COMBINED_IN_A_ROUND = 4

@@ -5,10 +5,12 @@
 Float8 changes the results, so it is the job's choice, and is written out in plain JAX. Each operand is scaled to fill
 the type's range. `scaling` says what shares a scale:
 
-    tensor   the whole array. Its maximum takes a collective, and rules out microbatches.
-    row      each row or column that a matmul sums over.
+    tensor   the whole array. Its maximum takes a collective.
+    row      each row or column that a matmul sums over. For a weight's gradient, that is a column of the whole batch.
     block    128 elements of such a row. A matmul cannot apply these scales afterwards, so it multiplies in bfloat16,
              and only the weights travel in 8 bits.
+
+No microbatch knows a scale of the whole batch. So only with `block` do microbatches and pipeline stages save memory.
 """
 
 from functools import partial

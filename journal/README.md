@@ -12,9 +12,12 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A first user, and a first reader](first-user.md)
 - [CI in twenty minutes](ci-time.md)
 - [What CI's time is made of](ci-floor.md)
+- [Tests that fail by chance](ci-order.md)
 - [The tree: one place for each thing](tree.md)
+- [Why deleting dead code does not shrink the source](shrinking.md)
 - [Switches that are off by default](switches.md)
 - [Supporting more than one release of JAX](jax-versions.md)
+- [Cutting the manual by more than half](manual.md)
 - [Figures that the manual used to give](earlier-figures.md)
 - [The targets of 0.1.0](targets.md)
 
@@ -50,6 +53,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A grouped kernel, lent experts, and waste in the compiled steps](grouped-experts.md)
 - [Pipeline stages](stages.md)
 - [Pipelines with small bubbles](bubbles.md)
+- [Which schedule for a pipeline](pipeline-schedules.md)
 
 ## The same bits
 
@@ -67,8 +71,12 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 - [Local arithmetic: one product kernel, and rewrites of StableHLO](local-arithmetic.md)
 - [The CPU step against the processor's limit](cpu-step.md)
+- [Models that nobody had tuned](untuned-models.md)
 - [The CPU kernel for attention](cpu-attention.md)
+- [bfloat16 on Intel's matrix unit](amx.md)
+- [Tuning the CPU kernels](matmul-tuning.md)
 - [Lending cores](lending-cores.md)
+- [Polling in waits for other machines](staying-awake.md)
 - [Goodput on one machine](goodput.md)
 - [What the new checks cost a step](cost-of-the-checks.md)
 - [The waits besides planning](waits.md)
@@ -90,8 +98,11 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Planning and lowering for accelerators](accelerators.md)
 - [A lean module for GPUs](gpu-module.md)
 - [Replaying XLA's schedule](replayed-schedules.md)
+- [Our own order of kernels and collectives](own-order.md)
 - [Planning float8](float8.md)
 - [Published models at their true size](published-plans.md)
+- [Where the wait for a large plan goes](planning-waits.md)
+- [What is left between the GPU plans and their targets](gpu-gaps.md)
 - [Workers on GPUs, and the doctor](gpu-workers.md)
 - [The first run on a GPU](first-gpu.md)
 - [Attention kernels for GPUs](gpu-attention.md)
@@ -104,6 +115,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Libraries for starting and watching processes](process-libraries.md)
 - [Stopping, and what a stop owes](stopping.md)
 - [Slots: keeping finished steps in memory](slots.md)
+- [Copying slots to a partner](partners.md)
+- [Where the seconds go when a run has faults](lost-seconds.md)
 - [Divergence and deadlock](deadlocks.md)
 - [A stuck disk, or a hung thread?](stalls.md)
 - [One slow machine](slow-machines.md)
@@ -166,6 +179,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [The interpreter of the PyTorch front end](pytorch-interpreter.md)
 - [Published PyTorch models, as users train them](pytorch-breadth.md)
 - [The PyTorch front end against its targets](pytorch-targets.md)
+- [Padding is proved from the recordings](padding.md)
+- [The start of a PyTorch job](pytorch-start.md)
 - [Trainers, and the branches that they need](trainers.md)
 - [A loop of the user's own around a run](open.md)
 - [`meshcut.jit` as a stand-in for `jax.jit`](jit-stand-in.md)

@@ -43,7 +43,21 @@ Padding up saves shapes, but is right only for a step that ignores the padding.
 | Both recordings on the host, for a few tokens and random weights | Built, as `lengths=` ([the patch](additions/lengths.patch)). It is a sample and no proof. |
 
 A tester passed that trial with four jobs whose answers padding changes: an accuracy that random weights make zero, a small loss over all positions in bfloat16, the same with a weight that begins at zero, and a hinge.
-A collator's `pad_to_multiple_of` saves as many shapes, and is part of what the job means. So the option is gone.
+A collator's `pad_to_multiple_of` saves as many shapes, and is part of what the job means. So the option went.
+
+## Padding up, shown for each batch
+
+| Option | Why not, or why |
+|---|---|
+| The user declares the padding as part of the job, and the reference pads too | It is sound by definition. But a mean over all positions then changes silently when somebody adds `lengths` for speed. |
+| Show from one graph that only the model reads the tokens | A graph does not show that Python has read a shape. |
+| Pad inside the model's `forward`, and let the tape compare (chosen, `unpadding.py`) | The step's Python sees the true shapes, so it computes what eager PyTorch does. Equal graphs for each length are a proof for that batch. |
+
+One thing is declared and not shown: that a causal model of Transformers ignores what is added on its right. Trainers rely on the same list to join parts and to pad to a few widths.
+An independent test broke that twice. Under eager attention, a query on the left's padding sees no key, spreads over all, and predicts a row's first token. And Gemma 3 can be made to look both ways.
+So the mask is now required, each attention module must say that it is causal, and each batch shows that no label is predicted from padding. Joined parts had had the first fault too.
+
+The cost is that a step which masks its own metric rightly is not padded either.
 
 ## What it costs
 

@@ -49,3 +49,6 @@ Our first command had lacked one of Meshcut's dependencies, and we had not put t
 For 0.3.0 we prepared [the scripts](../benchmarks/gpu/README.md) that would measure the attention kernels, grouped matmuls, the 1B step beside tuned JAX and compiled PyTorch, and a kill and a pause.
 **No GPU could be had, so nothing was measured, and no rate has changed.** The attention loop's price of 20 matmul flops is still an assumption, and it decides most of [the predicted utilisation](model-flops.md#the-twenty-large-jobs).
 [The prototypes' errors on CPUs](../benchmarks/results/gpu_attention_exactness_on_cpus.txt) come from Pallas's interpreter.
+
+We later had one for 150 s, which timed [the attention kernels and one step](gpu-attention.md#on-one-h200). Nine more requests after that were all refused. So tuned JAX, compiled PyTorch, a kill and a pause, the flash kernel
+and a mixture's step are still unmeasured. `benchmarks/gpu/measure.sh examples LOGS coarse step peers faults experts` runs them.

@@ -32,6 +32,6 @@ With a scale for each row, the 70B in JAX takes 1.22 times its flops at 750 TFLO
 ## What is left
 
 - Scales for blocks of 128 cannot be applied after a matmul, and XLA has no such kernel for H100s. That recipe multiplies in bfloat16, and gains nothing but narrow gathers.
-- A scale for a whole activation rules out microbatches and stages.
-- torchao is in an extra of its own, `dev-float8`. CI does not install it, and tests a wrapper of our own in its place. `meshcut check benchmarks/large/small_torchao.py` compares its recipes with eager PyTorch.
+- A scale for a whole activation, or for its columns, [rules out](gpu-gaps.md#float8) microbatches and stages.
+- torchao is in an extra of its own, `dev-float8`. `make test` installs it into a folder of its own, for the one test that runs `meshcut check benchmarks/large/small_torchao.py`, which compares its recipes with eager PyTorch.
 - torchao triples the operations that are recorded. [Another entry](published-plans.md) has the times.

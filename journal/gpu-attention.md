@@ -82,4 +82,14 @@ The planner prices cuDNN at the 353 TFLOP/s that [its deterministic mode once me
 - **The prices are too high, and we have not yet changed them.** The exact kernel costs 1.66 matmul flops where the planner has 2.05, and the step was predicted at 0.64 s.
 - Heads of 256 reach only 242 TFLOP/s, since the keys' and the values' gradients take a kernel each.
 
+The prices are now the measured ones, and a window gets our kernel where there is one.
+
+**Code that may have cuDNN need not pay for the second sweep.** The kernel called `flash` takes each row's mean from the rounded result, and so runs 9 matmuls for 11. A tile with an empty row, a NaN or a score over 256 still sweeps,
+which its span tells the kernel, so every edge keeps the code's behaviour. It is priced as the exact kernel until it has been timed.
+
+Its first version gave the padding after the last query that query's statistics. If all of its scores were under -88, the padding's weights overflowed, and the values' gradient was NaN. Padding now gets no weight.
+
+**Biases and arrays as masks** no longer mean the loop. The kernels read their part of each from the device's memory, and the kernel for the keys reads a transposed copy. An array's blocks are skipped, or left unmasked, like a range's.
+They compile under JAX 0.10.2, 0.11.2 and 0.12.2, and agree with the loop in the emulator. They have not been timed, and are priced as if they had neither.
+
 The machine was gone before tuned JAX, compiled PyTorch, and the kill and the pause could run.

@@ -70,7 +70,7 @@ train and recover through the relays? Those 320 workers would need 77 GB on one 
 
 **512 machines could not be had; the limit was 500.** So 448 machines of one core ran eight workers each, and 32 of two cores ran sixteen, which keeps the mesh at 512x8.
 The other 20 were two coordinators, three members of etcd and 15 spares. The code was 0e0392fe, with one added event for each worker and generation, which gave the times below.
-[The report](../benchmarks/results/large_run.txt) has every row. With the trial, this took 232 core-hours.
+[The report](large-run-first.txt) has every row. With the trial, this took 232 core-hours.
 
 | | Target | Measured |
 |---|--:|--:|
@@ -106,3 +106,43 @@ by turns, the next slowest takes over. The rule compared machines within one per
 **The leader, once agents also report their usage** (52a2119f, one run of `leader_load.py`, with other work on the host): 0.32 cores, and a longest wait of 0.57 s for a status.
 Both are just over their targets of 0.3 and 0.5. From a kill's abort to the next step took 0.8 s with eight cores for the agents, so the 2.8 s above were probably the harness's.
 That run then stopped at its first repeated step, for which the played workers sent no checks. They do now, which was tried on 32 agents.
+
+## With slots, kept connections and the tree
+
+**The question.** Do 4,096 workers now start within 20 s, and step again within 3 s of a fault, with the undisturbed digest? Light agents have no workers, so they show
+neither the connecting nor the slots. A trial on 40 machines of one core comes first. It asks which phases are slow when eight workers and their network share a core, even before the leader matters.
+
+**The two trials** missed both targets with only 320 workers, while the leader used 0.12 to 0.16 cores. So at this size the time is the workers' own.
+
+| Seconds, to the last machine | First trial | Second, with a warm cache and spares that prepare |
+|---|--:|--:|
+| A coordinator leads | 17.6 | 9.2 |
+| From there to the end of the first step | 11.2 | 12.1, of which loading the program takes 6.7 |
+| From an abort to the end of the next step: a kill; a pause; a cut; a rack; the leader | 3.7; 2.3; 3.7; 6.3; 3.1 | 3.4; 2.2; 3.3; 4.7; 3.4 |
+| The median step | 0.35 | 0.48 |
+
+The first trial had its libraries on `PYTHONPATH`, so the project's copy took 23 MB of them along. That was the set-up's fault.
+
+**The answer: the digests are equal, and both times are narrowly missed.** The machines were arranged as before, except that each coordinator had two cores. The code had the partner's copy.
+There was one run of each kind, and they took 183 core-hours. [The report](../benchmarks/results/large_run.txt) has every row. The earlier column is from other machines on another day, and its starts did not have a common moment of launch.
+
+| | Target | Before | Now |
+|---|--:|--:|--:|
+| From the launch to the end of the first step, with a plan in the cache | 20 s | 51 and 43 | 23.7 and 20.6 |
+| From the last abort until the last worker begins a step: a worker; a machine; a pause; a cut; a rack; the leader | 3 s | none; 12.0; 7.3; 5.5; 7.3; 6.2 | 3.0; 3.3; 3.4; 3.9; 5.0; 2.6 |
+| The same for 90% of the machines | | | 1.4 to 2.0 |
+| Steps that were repeated | | up to 10 | 1; 2; 3; 3; 3; 1 |
+| Every worker aborts | 10 s | 0.6 to 5.3 | 0.25 to 5.3 |
+| The digests of 20 commits, and the export | equal | equal | equal |
+
+| The slower start, s | Median machine | Last | What holds it up |
+|---|--:|--:|---|
+| A coordinator leads | | 10.2 | founding etcd, importing and tracing |
+| Has the program | 10.9 | 11.6 | |
+| Has loaded it | 14.3 | 17.4 | eight workers load it in turn, on one core |
+| Is told to join | 17.9 | 21.2 | the last machine's loading, and then the last one's message plans |
+| Begins its first step | 19.4 | 21.9 | connecting |
+
+**The size of the run no longer matters much:** 320 workers had needed 21.3 s. What is left is the leader's own start, and the work that each worker does for itself, which a core for each would cut to an eighth (an estimate).
+In a recovery the last machine is nearly always the spare, or one that waits for it. A lost machine went back to the latest commit each time, so the partner's copy saved nothing here. We did not find out why.
+The faults strike 2 s after a commit, which flatters the repeated steps.

@@ -61,3 +61,25 @@ These are single runs of a tiny job on three hosts, all on three cores of one bu
 ## What has never run
 
 A kubelet, a scheduler, the cluster's DNS, the image, GPUs under either launcher, and SSH between real machines. Nor has either launcher run more than three machines at once.
+
+## One record, and one program for each node?
+
+A review counted 53 bugs in three launchers that seemed to solve one problem three times. It proposed one record that `submit` writes, and one node program that reads it.
+`deploy/` had 6,111 lines, and we read the launchers to find what such a program would replace.
+
+| Part | Lines | What it does |
+|---|--:|---|
+| `etcd/` | 1,657 | Is no launcher |
+| `roles`, `mandate`, `variables` | 545 | Was shared already: the commands, the run's id, the project's copy, and the refusal of an empty mount, which had been the three launchers' common bug |
+| `ssh/` | 1,833 | Surveys the hosts, places and runs etcd, reaches a run for `status` and `export`, and dials again |
+| `slurm/` | 1,522 | Writes the script, requeues, counts allocations, and asks for the nodes that hold the shards |
+| `kubernetes/` | 554 | Writes the manifests, and checks the image and the volume |
+
+About 70 of the last 3,909 lines were written more than once: giving a command its code, its mandate and its port, choosing that port, and parsing the flags of a script or a manifest.
+The rest of each node program is the answer to *when must the command stop, and who starts it again?* That is a silent connection under SSH, a later allocation under Slurm, and a kubelet's signal in a pod.
+
+| Option | |
+|---|---|
+| One record, `Orders`, and one function that starts its command | Built, in `deploy/orders.py`. SSH and Slurm send that record with a few fields of their own, and a pod makes it from its arguments and its Secret. **It is 25 lines longer** than the three copies were, since a module needs imports. What it buys is that a new thing for coordinators is passed on in one place |
+| One program with three ways to stop | Not built. It would be the three programs again, as subclasses |
+| A file in the run's directory in place of the flags | Not built. The batch script and the manifest are documented as editable, and under SSH the hosts may share no directory |

@@ -71,7 +71,44 @@ memory gained nothing: 55.6 against 57.9 ms for 34 MB, and 28.5 against 27.5 for
 | The same, 8a1fd980 on an overloaded host | 81 (74 to 93) | 36 (30 to 43) | 2.27 | **missed** |
 
 With calls that begin before their check, the example took 22.0 ms against `jax.jit`'s 8.1 on an idle EPYC, which is no better. `run.weights()` has a third of its transport's speed, against an aim of half.
-The workers write a group, and only then does the agent send it, into memory that is new. Overlapping the two is the next thing to try.
+The workers wrote a group, and only then did the agent send it.
+An order for leaves now counts as answered when its results begin to travel, and the caller asks again if they are lost. That took 0.57 GB/s to 0.88, beside the transport's 1.6, on a busy machine.
+
+**Why the example's round stays at twice `jax.jit`'s.** This is processor time for a round of 28 ms, by the scheduler's counters and `py-spy`, on four cores of a busy Xeon. `jax.jit` took 14.5.
+
+| | ms |
+|---|--:|
+| Each worker inside XLA, where it also spins for the others | 11.7 |
+| Each worker's Python, with giving back its free memory | 1.8 |
+| The caller's two threads | 5.4 |
+| The agent | 4.3 |
+| The coordinator | 2.9 |
+
+The last three mostly run in turn, and none has a function above 1.1 ms. The target leaves 5 ms for all of them. A machine that holds the whole mesh could grant its own steps, for about 2.5 ms.
+That would help no run on several machines, and would not reach the target, so it was not built. Only an agent and a caller in C++ would.
+
+**Every millisecond of that round, on an idle EPYC.** `open` took 21.2, 20.6 and 21.5 ms on four cores, and `jax.jit` 9.4, 8.2 and 9.4, which is 2.3 to 2.5 times. [A patch](open-round-trials.patch) notes the time of each message, which slows a round by 0 to 1 ms.
+These are medians of about 160 rounds, in the middle one of three runs. Three other runs were going on other cores meanwhile.
+
+| ms | call | step |
+|---|--:|--:|
+| The caller's two threads, TLS, and the agent's file | 0.8 | 0.9 |
+| Until the last worker's lease is sent. A step's comes from the leader | 0.6 | 1.9 |
+| Until the last worker enters XLA: two threads wake, read the order and make its buffers | 2.0 | 2.5 |
+| **XLA, from the last worker's start to the last one's end** | **4.4** | **5.1** |
+| The workers write their results | 0.5 | 0.8 |
+| Back to the method's end. A step's also waits for the leader's report | 1.3 | 2.3 |
+
+So XLA alone takes `jax.jit`'s whole round, and the target of 12.2 ms leaves 2.7 for what now takes 13.6. No message is spare: a round has eight leases, and about three statuses. Python is 37% of all processor time, and no function of it stands out.
+
+| Tried | ms a round, three runs | |
+|---|---|---|
+| Nothing | 24.5, 23.4, 25.6 | The four variants ran side by side, each on four cores. |
+| `SCHED_BATCH` for workers. On a busy machine, a worker that woke took the agent's core before it had sent the other leases | 25.1, 21.9, 23.6 | It is within the spread, and might slow long steps. |
+| Keeping free memory when the function changes | 24.5, 22.8, 26.1 | No gain, as before. |
+| Eight cores for the four workers, beside only one other run | 20.8, 19.3, 20.0 | So a lack of cores explains little. |
+
+None was kept. A lone machine that granted its own steps would save about 1.3 ms. **The target stays missed for this example.** The cost is about 13 ms a round, so by that figure the target holds from rounds of about 45 ms on.
 
 ## What the simulator found
 

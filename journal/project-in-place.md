@@ -45,9 +45,30 @@ A process cannot tell, so it refuses a file that has changed during its own life
 | Only a late batch reads an edited file through Python | The copy's text, or the edit if the path is absolute | Refused |
 | A new file changes the program | Not seen | Refused, on a like processor |
 | A new file changes only batches | Not seen | It is data, as in 0.2.0 |
-| Compiled code first reads an edited file in a late batch, or a program reads one that was edited after its start | The copy's text, or the edit if the path is absolute | The edit, as in 0.2.0 |
+| Compiled code first reads an edited file in a late batch | The copy's text, or the edit if the path is absolute | Refused, where there is fanotify |
+| A running program reads an edited file | The same | The edit, as in 0.2.0 |
 
 The last two rows are a real loss, and the manual states them. A job that waits for new files and one that must not see them do the same thing, so no rule suits both. The last row needs a mount, or a filter on system calls, and is listed as an open bug.
+
+## Compiled code in a late batch
+
+At first only the files that had changed were watched, and only during the build, so a late `fopen` trained an edit.
+
+| Option | Outcome |
+|---|---|
+| Look at every file's stamp before and after each batch | Two system calls a file and a batch. That is an estimated 2 ms for 500 files, where a step can take 1 ms. Not built. |
+| Keep a mark on each copied file | An editor saves by renaming, and the mark stays on the old file. Not built. |
+| **Keep a mark on each folder, and have the kernel name the file** | One read of an empty queue at each end of a call. A folder that is replaced is marked again before the next call. |
+
+The kernel merges a process's events for one file, so their order is lost. A file that Python has opened during the call, while it was as copied, is therefore left out. Otherwise an edit during a long build would be refused, although it came after the only read.
+
+**That still missed a file which stays open,** as `np.load(mmap_mode="r")`, Parquet and SQLite keep theirs. Seven of seven such readers trained on a rewrite, since nothing was opened.
+A call that has opened or closed a copied file now lists the process's descriptors and mappings, and each call looks at the stamps of those files alone. Events for changes would be cheaper, but NFS sends none for another machine's.
+
+## A variable that only later shapes read
+
+This was listed as a wrong answer: a JAX step that reads a variable only for some shapes gets the value that it has when each is traced. No fix was made. `jax.jit` on one device gives the same numbers, and that is the reference, so a test now compares the two. They differ in when they trace: if a run's very first step has a new shape, Meshcut traces that shape once more for later steps, as `jax.jit` does only for weak types.
+Tracing all earlier shapes again for each new one would refuse more of these, at a cost that grows with the square of their number, and would still miss the first shape that reads the variable.
 
 ## A seed at the top of a file
 
@@ -59,3 +80,16 @@ Always restoring the state after the import is wrong if the top only draws: a sw
 This cannot be decided ahead. Whether `batch(n)` depends on a setting for some `n` is a property of arbitrary Python, and the only test is to make every batch in both processes. Comparing the libraries' states fails too, since those differ between any two processes.
 A denser sample only moves the line. So it is no longer listed as a bug, and is part of the contract: a path means exactly the command, and the comparison is a help. Nothing in the code has changed for it.
 `job/assignments.py` and `api/library_settings.py` stay, since deleting either would turn refusals into wrong answers.
+
+## Why a running program's reads stay open
+
+One rule was sought for the three cases in docs/limits.md. None of these was built.
+
+| Rule | Why not |
+|---|---|
+| Once a file differs, trust a batch only if a fresh process that sees the copy gives the same hash | Compiled code and other programs see the copy only in a mount namespace, which is another way of launching, and which containers commonly forbid. Without one, the fresh process reads the same edit. |
+| Watch changed files for any reader while the job has programs alive, and refuse | Every job with `DataLoader` workers has such programs. Starting the next experiment reads the edited file, and would end this run. |
+| The same, but start a new loader first, and refuse only if the read comes again | An edit may be read before it is noticed, so each edit of any file would restart every loader. A log that another machine writes, or a file that is replaced each minute, would end the run. |
+| Hold a lease on each changed file, since the kernel then names who waits for it | It needs the file's owner and a local disk, and a paused loader would block the user's editor. |
+
+A JAX step that reads a variable only for later shapes has no small rule either. The value is read when the shape is first traced, and nothing can trace a shape that has not come yet.

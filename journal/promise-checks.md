@@ -866,7 +866,7 @@ and attempts to outvote etcd. The added scenarios all run without `--trust-netwo
 | P56 | A minute without etcd ended the run. | Known: `minute_without_etcd_ends_run` |
 | P62 | A new leader reported a failure of step 78 after commit 96. | Known: `new_leader_reports_stale_failure` |
 | P47, P61 | After the leader's disk died, exports showed commits again within 28 s, but no `events.jsonl` did. | New, and [fixed](bugs/leaders_dead_disk_hides_its_events.md) |
-| P48 | On stand-ins, the first step after a resume took 18 s, where the check allows 15. | Every recovery [compiles again](../docs/training-on-gpus.md#what-a-worker-does). Nothing waited for data. The flag stands |
+| P48 | On stand-ins, the first step after a resume took 18 s, where the check allows 15. | Every recovery [compiles again](../docs/accelerators.md#the-memory-bound). Nothing waited for data. The flag stands |
 
 **Run 5** broke P46 (the two pauses), P47 (the large packets), P56 and P62 as above, and `dead-disks` passed. It also flagged an abort after 17.7 s (P41), and standstills of 17 and 68 s (P48).
 The first two fall in the same 15 s, in which three separate clusters and their recorders wrote nothing, and a client took 14 s. During the third, the only other cluster also wrote nothing,

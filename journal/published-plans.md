@@ -1,7 +1,7 @@
 # Published models at their true size
 
 `benchmarks/large/published.py` builds thirteen models from Transformers' and Diffusers' configs, with nothing annotated. The aim was a certified plan for each within 180 s.
-**Four meet it, six take longer, and three had not ended at 400 s.** Every step time here is predicted for H100s, and nothing ran on a GPU.
+**Four meet it, six take longer, and three had not ended at 400 s.** Every step time here is predicted for H100s, and nothing ran on a GPU. [A later entry](planning-waits.md) has newer figures.
 
 ## The table
 

@@ -108,3 +108,15 @@ PyTorch seeds each process at random, so a seed counts as given if it is below 2
 
 The loop of an open run sees the variables as they were before the first step. So `optimizer.state.clear()` changed nothing that could be compared, and nor did `zero_grad()`, `model.hidden = None` or `counter = 0`.
 A dict that notices `clear` would have ended one case of ten. While a run is open, every place that leads to a leaf which the next step reads now holds a stand-in (`stand_ins.py`). Using, removing or replacing one is refused.
+
+## Ways in which the recording agreed with itself
+
+An independent test compared 0.3.0 with eager PyTorch before its release, and found wrong answers that the tape could not see.
+
+| What was wrong | Options | Chosen |
+|---|---|---|
+| A step set a flag from a batch's text, and only a later batch read it. An unbroken run was refused there, but a resume in between forgot the flag and trained on, 0.03 away from eager. | Refuse every step that leaves a variable unlike the recording's. We built that, since it alone is sound. It refused a step that only notes a text for a log, and, by chance, a job whose prefetching thread counts, since an assignment does not show its thread. Replay all earlier checks at a resume, at 0.4 s a step. Store the steps that set variables, in a new field of each commit. | The step is refused if it reads the changed variable, for this batch or the first. Installed packages' objects are left out, since a progress bar reads what it changes. A read that only a later text reaches, or by `hasattr`, is still missed, and is an open bug. This is the third fix here, and storing those steps is the design that would end it. |
+| An evaluation or a call read a scheduled setting, and got the first value for ever. Its rerun saw the same. A variable that the scheduler sets was one step behind. | Give evaluations the schedule's leaves. But a set's batches are hashed once for all steps, and stored runs hold those hashes. | Tripwires stand in the settings, so the job is refused before it trains. The scheduler is moved to the step of each call. |
+| `make` and a step drew from one seed, as for a penalty on the distance from the initial weights, and got different numbers: 31.3 where eager has 0. | Give the step PyTorch's bits. We built that for a generator of the user's own, and dropped it: it does nothing for the default generator, and `check` would have to know the draws of `make`. Doing it for every seeded draw would change stored runs. | A draw with the place and the shape of one of `make`'s is refused. A seed that both merely share is not. |
+| `batch` read the scheduler, and got the step before, or read the optimizer, and got the first value. | Move the scheduler to each batch. The recheck asks for old batches in turn with new ones, so a scheduler that cannot jump would start again for each. | The same tripwires, also in the scheduler's own attributes. |
+| A later shape trained a projector that the first left alone, and the export had no projector. The folder is laid out once, by the first shapes. | Count every parameter of the optimizer as trained. That changes the layout of today's folders, and misses a write outside the optimizer. | Such a shape is refused if the model has a part that saves itself. With Adam it already was, for its new state. |

@@ -4,6 +4,8 @@ Nothing here ran on a GPU. A *replay* walks the schedule that XLA has compiled f
 (`backends/accelerator/schedule.py`). It charges nothing for a kernel that runs beside a collective, so a program that overlaps as planned replays a little under its timeline.
 The predicted step is the longer of the two. No rate was changed.
 
+[An order of our own](own-order.md) has since replaced the deadlines below.
+
 ## XLA gave up overlap above 65 GB
 
 Its scheduler has a memory limit of its own, at 76% of the device, and makes collectives synchronous to stay under it. The cap and the certificate already bound the memory,

@@ -63,6 +63,7 @@ worker that gains peers inside a generation. They cannot, since a peer that is s
 **Keeping the jax engine's processes gains little,** which we had not expected: about 0.2 s, and nothing that shows with a large state. A fork was already cheap, and the dear parts stay, namely the new group, Gloo's dials and loading the code.
 It also brought a danger. The memory bound assumes that a worker has no snapshot while it loads, and the first prototype ended a run at the kernel's limit. So a worker stays only if it has room to load again. One that
 had outlived six aborts had 2 MiB more than after one, and as many threads and files.
+That growth, 0.1 MB and 16 mappings an abort, was ours: `stacks.cc` maps a stack for each thread of a client's loader, and assumed that a worker has one client for life. It now unmaps each when its thread is joined, and over 12 aborts a worker's 1,951 mappings and 148 MB did not change.
 
 **On GPUs every worker is still replaced, at once.** A survivor is nearly always inside NCCL, so waiting a second for it would only add that second. JAX's experimental abort of collectives could change that, and needs several GPUs to be tried.
 
@@ -73,3 +74,25 @@ A spare's message plans take 0.18 s a worker on the mesh of 4,096, against 0.21 
 A step is one executable whose collectives need every worker, so it cannot be run in pieces between other steps. Running it beside them would need a second state and a second set of temporaries, which is twice the memory.
 And idle time is used already, since batches are made ahead: with a batch every 0.15 s and `--audit 0.1`, the mean step took 0.1544 s, against 0.1545 with no audit. With no idle time, a repeated step took 48.0 ms against 24.6,
 so nothing but the second run is left to remove. Those are single runs of one worker on a busy host. A default below 1% would move the percentile and nothing else, so it was not changed.
+
+## The leader's part in a recovery
+
+A profile of three recoveries of 512 light agents had no peak, so we counted messages. Each machine cost the leader about 15 between the fault and the first grant, and half of those were not needed by then.
+
+| Change | What it takes from before the first grant, for each machine |
+|---|---|
+| An agent sends no news while the leader writes the next generation, or before its first batch | two or three statuses |
+| A generation's first statuses have the hashes of two batches, and not of eight | decoding and comparing those was 25% of the profile |
+| 32 machines of distinct domains get a log entry at once, and the others 2 s later | two requests and their answers, one with the 40 kB of a placement |
+| The question for the kept commits comes 0.4 to 1.3 s later | a request and its answer, 7% of the profile |
+| The members' failure domains are counted once, and not at each review | 6% of the profile |
+| A backup connection gets the present start when it is made | the whole start, about 100 kB, if that connection had since become the best |
+
+They were timed only together, with `leader_load.py` on 6 cores of a busy EPYC, old and new in turn. From the abort to the next step took 1.2 to 2.8 s before (six faults), and 0.5 to 1.35 s after (nine).
+A start took 5.3 and 7.2 s before, and 4.6 to 6.2 s after. So **the targets of 1 s and 4 s are not met there.** Four of the five runs did not get to report the leader's death, probably because of their limit of 110 s. uvloop was not tried, since asyncio's own reading and writing was only a fifth of the profile.
+
+**On real machines the leader is the smaller part.** With eight workers to a core, 40 machines stepped again 1.4 to 4.0 s after an abort, and the leader had told them to join within 0.2 to 0.5 s. The rest is the workers' own processor time.
+Message plans now take 0.12 s a worker on the mesh of 4,096, against 0.19, and a worker begins them as soon as it hears of a rank: during the placement, or [while a machine is only suspected](partners.md).
+
+**A start is bound by loading.** Each worker takes 0.2 s to load the step and `init`, nearly all of it inside XLA, which parses the whole HLO again. A second load in the same process takes as long, so nothing can be warmed up.
+It cannot be done once before the fork either, because a client has threads. With the batch loader's imports that is 2.7 s of one core here, and it was 3.5 to 6.7 s on the real machines.

@@ -100,6 +100,10 @@ So a kill costs 1.5 s or 2.2 s on average, and **21 of 24 kills met the target o
 
 `kept_goodput --mesh data=2,model=2` kept 86.5% in one run on a host with three times as much work as cores, where the start alone took 40 s. So **95% is not shown.** Its six faults and a drain repeated three steps in all.
 
+Later both builds ran side by side on 8 cores each, which they swapped, three times. The mean step against 0.2.0's was +0.8%, -2.9% and -6.9% for `small`, and -1.4%, +6.0% and -1.5% for `lab`. That is no loss on average, within noise above the limit.
+On 5 cores of an EPYC, `kept_goodput --seconds 510` kept 87.8%. The start took 4.6% of the time, four steps that two silent machines lost 3.0%, standing still 2.7%, and the audit 0.8%.
+At a fault every two minutes, noticing the silent ones takes 2% by itself.
+
 What stands in the way now is the rescue's commit. It takes 2 s when four workers share a disk, and the first new step is reported only after it.
 
 ## Writing in place lost
@@ -121,9 +125,9 @@ copying added 55, 42 and 68 ms to the median step, and writing in place 76, -149
 A store to another buffer first reads the line that it replaces, which an update in place has just read anyway. XLA's loops cannot bypass the cache, and the hash still needs its pass.
 In place would also need a second form of the step, pinned by the run, and would copy whole any leaf that a step changes sparsely. All three slots would count as the worker's memory, and GPUs would still need the copy.
 
-## Copies on a partner were not built
+## Copies on a partner were not built at first
 
-[The data's path](slots/partner.py) alone takes 426 ms of processor time for 432 MB: 200 ms to send and 226 ms to receive, encrypted, on a busy host. A whole commit takes 480 ms.
+[They have been since.](partners.md) [The data's path](slots/partner.py) alone takes 426 ms of processor time for 432 MB: 200 ms to send and 226 ms to receive, encrypted, on a busy host. A whole commit takes 480 ms.
 So on CPU workers a budget of 1% buys a copy every 43 s, and commits already come every 22 to 28 s. Both costs grow with the state, so no size changes that.
 
 A host with idle cores could afford it. But with a failure every 12 hours and commits by Young's formula, all repeated steps together are an estimated 0.24% of the lab's run, which is the most that it could gain.

@@ -11,7 +11,7 @@ Both are identities of the real numbers that floats do not have, so we checked e
 
 XLA may add the terms of a sum in any order, so whether `big + big - big` overflows is open on one device too. We take
 that as the line. **A rewrite may reorder a sum. It may not change where infinities and NaNs appear, unless the
-magnitudes of one sum's terms add up to more than the type holds.** [docs/unspecified.md](../docs/unspecified.md) says so to users.
+magnitudes of one sum's terms add up to more than the type holds.** [docs/unspecified.md](../docs/tolerances.md#results-that-jax-leaves-unspecified) says so to users.
 
 ## The audit
 

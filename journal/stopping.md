@@ -35,6 +35,9 @@ The first version passed the hand-written tests and failed 10 of 400 schedules:
 
 After those, 2,400 schedules passed.
 
+They missed one loss, which a test under Slurm found. The leader's machine fell silent, and the signal reached all others within 5 s. The spare had run no step, took nothing to be owed, and left before the standby led.
+Where there is a standby, a spare is now told the last granted step. Having every spare wait for a successor would have added 8 s to most stops by hand-over, and the last *reported* step can be half a second stale.
+
 ## What cannot be saved
 
 A step that is not committed exists only in the memory of the machines that ran it, and each holds a part that no other has. If one is destroyed, that part is gone, and the step has to be run again on a whole mesh.
@@ -43,6 +46,9 @@ So the stop waits 5 s, names the steps, and exits with 1. Copies of [slots](slot
 
 A drain is the same as a loss once its agent has left. On shared storage it therefore waits for undone steps, up to the stall limit. On local disks it waits only 2 s, because its disk may hold one of the two copies
 of every commit, and a pre-emption does not wait.
+
+Both limits held in the replay after a crash, but not in the silent one after a NaN: once its wait was over, the drain asked for the last reported step all the same. It now asks for the last granted one.
+While the leader is itself stopping or handing over, a machine is still held for as long as the replay runs. We considered letting it go after 2 s there too. But `submit --hosts` stops by hand-overs, and Ctrl-C also drains the leader's own machine, so both would give up reported steps.
 
 ## The replay that is left
 

@@ -50,3 +50,5 @@ The first step came after 386 s, later ones took 4 to 6 s, and three more shapes
 - **That a stream needs no care.** An independent test found other batches than `train()`'s at a stream's end, with workers and with a shuffle. It also found that joined parts change `longrope`, and that `sync_gradients` was never false.
 - **That an `if` assigns only in its branches.** That test also got wrong answers from a `:=` in a test, from `t_()` in a branch, and from two variables that share a new list.
 - **That a folder's model is called as the step calls it.** TRL gives its patched `forward` an option that no reader does, so the proof leaves out such options.
+- **That logged figures may differ a little.** Joined examples gave TRL's means over the whole step, and a stream's `state.epoch` ignored its passes. Each batch now says which part each example is of, and where in its pass it is.
+  Calling `compute_loss` again for each part would have repeated no formula, but DPO's calls its reference too, and each part adds to the recording. Mending this also showed that DPO joined a stream's short last part, which changed the loss.

@@ -114,3 +114,97 @@ instruction set and did not check. The traced run and the one with a kill have e
 - **The start gained what was expected** from the lobby and the tree, and nothing in connecting.
 - **Cores that are twice as fast gained nothing.** So the step is set by waits: for the machine whose cores are taken away just then, and for the links. That is what stands in the way, and no change here touched it.
 - **The kill repeated three steps, because the job had no slots.** Its cap left 2.3 MB, and the plan counted a huge page on top of them. That is mended, but was not run again at this size.
+
+## With the stages' traffic in the background
+
+**The question.** A replay of the traces says that sending weights and gradients beside the microbatches saves 0.2 to 0.35 s. Does it on 64 machines, in alternating runs?
+And is a plan with 32 microbatches, which the search predicts to be slower, faster there?
+
+**A second question.** Cores are idle for 70% of a step, and yet hosts take up to half of some. A virtual core that halts must be scheduled again by its host, and every wait for another machine halts.
+Does polling in those waits shorten the step? One host cannot say, since its workers outnumber its cores.
+
+**The answers.** These hosts were far busier than the first: the worst took 40% to 57% of a machine's time, and the median 5%. So only runs on the same machines compare. The two visits took about 200 core-hours.
+
+| Median step, s, in alternating runs | First visit | Second visit |
+|---|--:|--:|
+| Before the background traffic | 4.79, 5.07 | |
+| With it | 4.06, 3.22 | 3.48, 2.44, 3.13 |
+| With 32 microbatches, each split over two workers | 6.97, 7.02 | |
+| With 8 microbatches | | 3.62, 3.38 |
+| With [polling](staying-awake.md) | | 2.42, 2.21, 2.78 |
+
+- **The background traffic gains 26%,** with the same digest. That is 1.3 s, where the replay had said 0.2 to 0.35.
+- **The search's choice of 16 microbatches holds.** Twice as many meetings take twice as long, although the bubble is smaller.
+- **Half of the critical path is one machine's own arithmetic.** In the trace that is 1.8 to 2.2 s of 3.4 to 4.3, on a machine that computes three to four times as slowly as the median. No schedule hides that.
+
+## Where it goes now
+
+This is cd6586af, with the background traffic and the polling, on 64 more machines. It took 94 core-hours. In each run the worst host took 40% to 67% of a machine's time.
+The runs came in the order of the first row, with others between them, so they did not strictly alternate. All that reached step 9 have the same digest there.
+
+| | Now | Before both changes, at 1d9e7f83 |
+|---|--:|--:|
+| Median step of each run, s | 2.56, 2.88, 2.45; then 3.05 with a kill; then 3.87 with a trace | 4.09, before the run with the kill; 3.02, after it |
+| Cold: the leader has the program, s | 29.0 | 27.5 |
+| A warm start, to the end of step 1, s | 9.2 to 13.9 | 11.3 |
+| From a killed worker to the end of the first new step | 3.6 s, with no step repeated | not run; 9.0 s and three steps on earlier machines |
+
+The mean of the four untraced runs is 2.7 s, against 3.6. The hosts' load moves a run by as much as that, so the earlier pairs are the better evidence for each change.
+
+| The traced run | Half, s | 90%, s | Last, s | Computing | Kernel, mostly polling | Taken by the host | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The leader has the program | 5.1 | 5.1 | 5.1 | 5% | 2% | 1% | 92% |
+| Workers have ranks | 7.2 | 7.3 | 7.4 | 4% | 3% | 2% | 90% |
+| They have connected | 10.2 | 10.2 | 10.4 | 18% | 16% | 8% | 58% |
+| The first step | 14.3 | 14.3 | 14.3 | 25% | 39% | 10% | 25% |
+| Step 6 | 34.2 | 34.2 | 34.2 | 25% | 39% | 11% | 25% |
+| Its commit | 35.6 | 35.6 | 35.6 | 4% | 5% | 7% | 85% |
+
+| A traced step, s | Median worker | 90% | Most |
+|---|--:|--:|--:|
+| Computing | 0.48 | 0.80 | 1.36 |
+| Waiting for other workers | 3.65 | 3.74 | 3.83 |
+
+**The step is still over ten times what the cores need.** The five machines that compute longest, for 1.0 to 1.4 s, are among those whose hosts take most, 26% to 54%. A pipeline runs at its slowest stage's pace, and with
+its bubbles that machine alone would make a step of about 2.6 s (an estimate: 31 ticks for 16). So on these machines the next gain is to move work away from the slow ones, which needs spares and was not tried.
+On machines that keep their cores, it is the bubbles and the recomputation.
+
+## With spares
+
+**The question.** Half of the critical path is the arithmetic of a machine whose host takes its cores. Meshcut moves such a machine's ranks to a spare, but no run at this size has had one.
+Do eight spares shorten the step by more than the eighth that they cost? And how do the wheels of 0.3.0 and 0.2.0 compare, in alternating runs? One host has no such slow machines, and no network.
+
+**The answer: spares do not pay on such hosts, and 0.3.0's lead over 0.2.0 is within the hosts' noise.** Both releases were installed from wheels, and 0.3.0 was 7a752f39. The 72 machines took 149 core-hours.
+All runs that reached step 10 have the same digest there, in both releases, and with moves or a kill. The runs are in their order, and most had 12 steps.
+
+| Run | Median step, s | To the end of step 1, s |
+|---|--:|--:|
+| 0.3.0, cold | 3.87 | 38.5 |
+| 0.3.0 with eight spares, 50 steps | 2.57 | 11.5 |
+| 0.2.0, cold | 3.10 | 38.8 |
+| 0.3.0 | 2.33 | 9.9 |
+| 0.2.0 | 3.06 | 12.1 |
+| 0.3.0 | 2.58 | 9.4 |
+| 0.2.0 | 2.83 | 10.5 |
+| 0.3.0, with receive buffers that start at 4 MiB | 2.31 | 8.5 |
+| 0.3.0 | 3.21 | 9.7 |
+| 0.3.0, with those buffers again | 3.02 | 12.5 |
+| 0.3.0, traced | 3.23 | 11.8 |
+| 0.3.0, with a killed worker | 3.11 | 11.2 |
+
+- **Spares.** Meshcut named eight slow machines within 17 steps, and moved six at once, for one step of 6.4 s and no abort. The median step went from 2.6 s to 2.5, which is far less than the eighth that the spares cost.
+  Six other machines turned slow in the next 22 steps. So we had guessed wrongly that a few machines stay slow. The hosts' load wanders, and no placement escapes it.
+- **The releases.** 0.3.0 won two of the three pairs, and its own runs range from 2.3 to 3.9 s.
+- **Larger receive buffers** show no gain that stands out from that range, so nothing sets them.
+- **The kill** cost 4.1 s to the end of the next step, and no step was repeated.
+
+| The traced run | Half, s | 90%, s | Last, s | Computing | Kernel, mostly polling | Taken by the host | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The leader has the program | 5.0 | 5.0 | 5.0 | 6% | 2% | 1% | 91% |
+| Workers have ranks | 5.5 | 5.6 | 5.9 | 15% | 8% | 2% | 74% |
+| They have connected | 8.1 | 8.2 | 8.4 | 22% | 16% | 5% | 57% |
+| The first step | 12.3 | 12.3 | 12.4 | 26% | 42% | 7% | 26% |
+| Step 6 | 28.6 | 28.6 | 28.6 | 30% | 43% | 6% | 21% |
+| Its commit | 29.6 | 29.6 | 29.6 | 5% | 6% | 6% | 83% |
+
+In a traced step the median worker computes for 0.49 s and waits for 2.99. The slowest machine computes for 1.36 s, while its host takes 55% of its time.

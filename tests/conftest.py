@@ -40,6 +40,7 @@ pytest.register_assert_rewrite("tests.support")
 pytest_plugins = [
     "tests.support.buckets",
     "tests.support.isolation",
+    "tests.support.lanes",
     "tests.support.longest_first",
     "tests.support.needs",
 ]

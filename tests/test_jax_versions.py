@@ -62,7 +62,7 @@ def test_nnx_is_tested_on_the_newest_release_that_it_imports_on():
 
 
 def test_the_documents_list_every_release():
-    text = (ROOT / "docs" / "jax-versions.md").read_text()
+    text = (ROOT / "CONTRIBUTING.md").read_text()
     assert all(release in text for release in between.RELEASES)
 
 

@@ -104,6 +104,35 @@ def test_each_worker_starts_with_one_of_the_longest_tests():
     assert order == ["awaited", "short[1]", "long[0]", "short[0]", "long[1]", "new", "medium"]
 
 
+RECORDING_TESTS = """
+import os, pytest
+
+@pytest.mark.parametrize("number", range(12))
+def test_it(number, worker_id):
+    with open(worker_id, "a") as file:
+        print(__name__, number, file=file)
+    if str(number) == os.environ["CRASHES"] and __name__ == "own":
+        os._exit(1)
+"""
+
+
+@pytest.mark.parametrize("crashes", ["none", "4"])
+def test_in_ci_each_worker_begins_with_its_lane_and_every_test_runs_once(tmp_path, crashes):
+    (tmp_path / "tests/fuzz").mkdir(parents=True)
+    for file in (files := ("tests/own.py", "tests/fuzz/shared.py")):
+        (tmp_path / file).write_text(RECORDING_TESTS)
+    command = [sys.executable, "-P", "-m", "pytest", "-p", "tests.support.lanes", "--maxschedchunk=1", *files]
+    environment = {"PYTHONPATH": str(ROOT), "CI": "true", "CRASHES": crashes, "PYTEST_DEBUG_TEMPROOT": str(tmp_path)}
+    done = subprocess.run([*command, "-n", "3"], cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert ("24 passed" if crashes == "none" else "1 failed, 23 passed") in done.stdout
+    ran = {file.name: file.read_text().splitlines() for file in tmp_path.glob("gw*")}
+    assert len({line for lines in ran.values() for line in lines}) == sum(map(len, ran.values())) == 24
+    if crashes == "none":
+        subprocess.run([*command, "--lane", "1/3"], cwd=tmp_path, env=environment, check=True)
+        lane = (tmp_path / "master").read_text().splitlines()
+        assert ran["gw1"][: len(lane)] == lane == [line for line in ran["gw1"] if line.startswith("own")]
+
+
 def test_durations_follow_the_last_reports_and_the_tests_that_exist(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("t.py").write_text("def ran(): ...\ndef skipped(): ...")

@@ -9,7 +9,7 @@ import pytest
 
 import meshcut
 from meshcut.commits.replication.sites import default_failure_domain
-from meshcut.deploy.roles import with_own_domain
+from meshcut.deploy.orders import with_own_domain
 from meshcut.errors import BadInput
 from meshcut.storage import kinds as storage
 from tests.commits.support import meshcut as command

@@ -31,7 +31,9 @@ def prepared(kernel, tokens=32768, length=8192, heads=16, group=1, features=128,
     form, of_keys = form._replace(**fields), (tokens // length, length, heads // group)
     shapes = [(*of_keys, *rest) for rest in [(group, features), (features,), (values or features,)]]
     shapes.append((*of_keys, group, values or features))
-    extras = chosen._sample_extras(form, shapes[0], length)
+    tables = [((1, heads // group, group, 1, length), np.float32)] * form.has_bias
+    tables += [((1, 1, 1, length, length), bool)] * form.has_mask
+    extras = chosen._sample_extras(form, shapes[0], length, [jax.ShapeDtypeStruct(*each) for each in tables])
 
     def forward(by, q, k, v, _, *extras):
         return by.forward(q, k, v, *extras, form=form)

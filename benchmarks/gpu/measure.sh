@@ -3,18 +3,19 @@
 # Measures kernels and steps on one Hopper GPU (README.md). EXAMPLES is the project's examples/, and `meshcut` is on PATH.
 HERE=$(dirname "$(realpath "$0")") E=$(realpath "$1") L=$(realpath -m "$2"); shift 2
 H=hopper_attention ONE="--target h200 --mesh data=1" DECODER="decoder_1b.py $ONE,model=1 --memory 64GB"
+# cuDNN before 9.25 passes its trial only on short sequences.
+SHORT="$DECODER --set length=512 --set batch=64" EXPERTS="experts_job.py $ONE --memory 32GB"
 export PYTHONUNBUFFERED=1 PYTHONPATH=$E:$HERE${PYTHONPATH:+:$PYTHONPATH}
 mkdir -p "$L" && cd "$HERE" || exit
 x() {
     local name=$1 began=$SECONDS; shift
-    timeout -k 3 "${LIMIT:-200}" python3 "$@" > "$L/$name.log" 2>&1
+    LAUNCHES_TO=$L/$name.launches timeout -k 3 "${LIMIT:-200}" python3 "$@" > "$L/$name.log" 2>&1
     echo "== $name: exit $?, $((SECONDS - began)) s"
     grep -E '^\||^\{"(jax|torch|meshcut|experts)"|^[A-Za-z.]*Error|The kernel "' "$L/$name.log" | cut -c1-"${WIDE:-280}"
 }
-for part in ${@:-kernels step peers faults exactness prototypes experts llama models}; do
+for part in ${@:-step peers faults inside coarse large_faults shared matmuls llama kernels exactness prototypes experts models}; do
     case $part in
-    kernels)  # The step's plans are made meanwhile.
-        for kernel in auto exact; do meshcut plan $DECODER --attention $kernel > "$L/plan_$kernel.log" 2>&1 & done
+    kernels)
         LIMIT=120
         x exact kernels.py exact "exact length=4096" &
         x cudnn kernels.py cudnn "cudnn length=4096" "cudnn window=1024" "cudnn group=4" "cudnn ranges=0 length=2048" &
@@ -25,27 +26,40 @@ for part in ${@:-kernels step peers faults exactness prototypes experts llama mo
         x wide kernels.py "exact features=256 heads=8 cap=50." "exact features=256 heads=8" &
         x precise kernels.py "exact rounds_weights=False" "exact cap=50." loop &
         wait; unset LIMIT ;;
-    step)
-        x step step_meshcut.py $DECODER
-        grep -q 'The kernel "cudnn"' "$L/step.log" || x step_exact step_meshcut.py $DECODER --attention exact ;;
+    plans)  # These need no GPU, and the steps then find them in the cache.
+        meshcut plan $EXPERTS > "$L/plan_experts.log" 2>&1 &
+        meshcut plan $SHORT > "$L/plan_short.log" 2>&1 &
+        wait ;;
+    coarse)
+        C="exact is_coarse=True"
+        x coarse kernels.py "$C" "$C length=4096" &
+        x coarse_masked kernels.py "$C window=1024" "$C group=4" &
+        x coarse_widths kernels.py "$C features=192 values=128" "$C features=64 group=8" &
+        x coarse_wide kernels.py "$C features=256 heads=8" "cudnn features=256 heads=8" &
+        x tables kernels.py "exact has_bias=True" "exact has_mask=True" &
+        x atomics speed.py "cudnn atomics=1" &
+        wait ;;
+    step) x step step_meshcut.py $DECODER ;;
+    inside)
+        x experts_step step_meshcut.py $EXPERTS
+        x cudnn_step step_meshcut.py $SHORT ;;
+    matmuls) x matmuls matmuls.py ;;
     peers)
         cublas=xla_gpu_enable_triton_gemm=false
         x jax_scan step_jax.py attention=cudnn $cublas xla_gpu_enable_dynamic_slice_fusion=false &
         x jax_loop step_jax.py attention=cudnn layers_as=loop $cublas &
-        x matmuls matmuls.py &
         x torch_compiled step_torch.py --compile &
         wait ;;
-    faults | models) timeout 270 "$HERE/promises.sh" "$E" "$L/$part" $part ;;
+    faults | large_faults | shared | models) timeout 270 "$HERE/promises.sh" "$E" "$L/$part" $part ;;
     exactness) x exactness exactness.py plain upcast plain32 cudnn loop exact $H:remainder:centres ;;
     prototypes)
         x remainder speed.py $H "$H mean='pass'" "$H mean='rounded' centres=0" &
         x others speed.py "cudnn atomics=1" doctored triton_attention &
         wait ;;
     experts)
-        for kind in meshcut pallas cudnn torch; do x experts_$kind experts.py $kind & done
+        for kind in meshcut pallas torch; do x experts_$kind experts.py $kind & done
         x embedding embedding.py &
-        wait
-        x experts_step step_meshcut.py experts_job.py $ONE --memory 32GB ;;
+        wait ;;
     llama)
         x llama_eager llama_1b.py
         x llama step_meshcut.py llama_1b.py $ONE ;;

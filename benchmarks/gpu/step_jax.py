@@ -53,4 +53,5 @@ with common.alone():
         losses=[float(losses[i]) for i in (0, 1, 9)],
     )
     common.say(**common.jax_kernels(call, 18))
+    common.keep_hlo(step.as_text())
     os._exit(0)

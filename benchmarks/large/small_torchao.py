@@ -1,4 +1,4 @@
-"""Two layers in torchao's float8, to compare with eager PyTorch. It needs `meshcut[dev-float8]`, which CI lacks.
+"""Two layers in torchao's float8, to compare with eager PyTorch. It needs `meshcut[dev-float8]`.
 
 meshcut check benchmarks/large/small_torchao.py --set recipe=rowwise --mesh data=2
 """

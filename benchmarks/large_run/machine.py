@@ -4,7 +4,9 @@ Start the same command on every machine, with any launcher, each with its own --
 once with them. Then collect every machine's --out, and give those folders to report.py.
 
     python benchmarks/large_run/machine.py --hosts hosts.txt --me 0 --machines 512 --secret-file secret \\
-        --scratch /scratch --out results --faults kill pause cut rack leader
+        --scratch /scratch --out results --faults worker kill pause cut rack leader
+
+To time a start without the planning, first run it with --plan-only on the first two hosts, which fills their caches.
 
 The first two hosts coordinate, and the next three run etcd. Then come the working machines, and the rest are spares,
 of which the faults need a rack's worth and two more. The scripts do not talk to each other: a machine that has
@@ -15,11 +17,13 @@ Without --hosts it plays every machine on this one. Nothing is silenced then, so
 
 import argparse
 import contextlib
+import datetime
 import gzip
 import hashlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -38,7 +42,7 @@ if TYPE_CHECKING:
     from meshcut.commits import CommitLog
 
 COORDINATORS, ETCD_MEMBERS, FIRST_AGENT = range(2), range(2, 5), 5
-FAULTS = ("kill", "pause", "cut", "rack", "leader")
+FAULTS = ("worker", "kill", "pause", "cut", "rack", "leader")
 OUTAGE_S = 15.0
 CANDIDATES = 3
 """A fault strikes the first of this many machines that has ranks, since a slow one may have given way to a spare."""
@@ -46,6 +50,11 @@ STRIKE_AFTER_S = 2.0
 """By then all the candidates have read the same commit."""
 POLL_S = 0.3
 SAMPLE_EVERY_S = 10.0
+JOB = Path(__file__).resolve().with_name("job.py")
+LOG_LINE = re.compile(
+    r"(\d\d:\d\d:\d\d\.\d+) \d+ meshcut\S+ (?:The agent|A worker|Worker \d+) (\D+?)"
+    r"(?: (?:in )?generation (\d+))?(?: \d+)?\."
+)
 
 
 class Machine:
@@ -71,7 +80,8 @@ class Machine:
     def start(self, *words: object) -> psutil.Popen:
         line = [sys.executable, "-m", "meshcut.cli", *words, "--secret-file", self.args.secret_file.resolve()]
         with (self.out / "output.txt").open("ab") as output:
-            return psutil.Popen(list(map(str, line)), cwd=self.folder, stdout=output, stderr=output)
+            environment = os.environ | {"MESHCUT_LOG_LEVEL": "INFO"}
+            return psutil.Popen(list(map(str, line)), cwd=self.folder, stdout=output, stderr=output, env=environment)
 
     def command(self) -> list[object]:
         args = self.args
@@ -81,11 +91,9 @@ class Machine:
         coordinators = ",".join(map(self.address, COORDINATORS))
         common = ["--run-dir", "run", "--machine", self.name, "--coordinators", coordinators, "--engine", args.engine]
         if self.me in COORDINATORS:
-            sizes = f"data={args.machines + args.doubled},model={args.workers}"
-            mesh = ["--mesh", sizes, "--workers-per-machine", args.workers]
             steps = ["--steps", self.last_step, "--commit-every", args.commit_every, "--keep-every", self.exported_step]
             place = ["--workers", 0, "--listen", self.address(self.me), "--etcd", self.etcd, "--etcd-name", args.name]
-            return ["train", Path(__file__).resolve().with_name("job.py"), *mesh, *steps, *place, *common, "--json"]
+            return ["train", JOB, *mesh_flags(args), *steps, *place, *common, "--json"]
         ports = [] if args.is_rehearsal else ["--ports", f"{args.port + 20}-{args.port + 99}"]
         is_doubled = 0 < FIRST_AGENT + args.machines - self.me <= args.doubled
         workers = args.workers * (2 if is_doubled else 1)
@@ -98,6 +106,7 @@ class Machine:
     def run(self) -> None:
         if self.me >= FIRST_AGENT + self.args.machines:
             self.await_commit(1, poll_s=10 * POLL_S)  # Spares come late, so that it is known who works at first.
+        time.sleep(max(self.args.start_at - time.time(), 0))
         self.note("launched", faults=self.args.faults, steps=self.last_step)
         self.process = self.start(*self.command())
         threading.Thread(target=self.keep_sampling, daemon=True).start()
@@ -117,7 +126,15 @@ class Machine:
             if (history := self.folder / "run" / "events.jsonl").exists():
                 with history.open("rb") as lines, gzip.open(self.out / "events.jsonl.gz", "wb") as copy:
                     shutil.copyfileobj(lines, copy)
+            self.note_phases()
             self.note("done")
+
+    def note_phases(self) -> None:
+        """Turns what the agent and its workers have logged into notes. The log has only the time of day."""
+        now = datetime.datetime.now()
+        for clock, phase, generation in LOG_LINE.findall((self.out / "output.txt").read_text(errors="replace")):
+            at = datetime.datetime.combine(now, datetime.time.fromisoformat(clock))
+            self.note(phase, time=at.timestamp() - 86400 * (at > now), generation=int(generation or 0))
 
     def await_commit(self, step: int, poll_s: float = POLL_S) -> "CommitLog":
         from meshcut import commits  # Most machines never need it, and have one core on which to start.
@@ -153,6 +170,11 @@ class Machine:
         if not is_victim:
             return
         time.sleep(STRIKE_AFTER_S)
+        if fault == "worker":
+            events = map(json.loads, (self.folder / "run" / "events.jsonl").read_text().splitlines())
+            worker = [event for event in events if event["event"] == "worker_started"][-1]
+            self.note("struck", fault=fault, excused=[worker["rank"]])
+            return os.kill(worker["pid"], signal.SIGKILL)
         is_paused = fault == "pause" or (fault == "cut" and self.args.is_rehearsal)
         self.note("struck", fault=fault, excused=ranks.get(self.name, ()) if is_paused or fault != "cut" else ())
         with self.silenced() if fault in ("cut", "rack", "leader") else contextlib.nullcontext():
@@ -218,6 +240,11 @@ class Machine:
         return round(time.monotonic() - began_at, 5)
 
 
+def mesh_flags(args: argparse.Namespace) -> list[str]:
+    sizes = f"data={args.machines + args.doubled},model={args.workers}"
+    return ["--mesh", sizes, "--workers-per-machine", str(args.workers)]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
@@ -229,7 +256,7 @@ def main() -> None:
     add("--rack", type=int, default=16, help="machines in a failure domain")
     add("--engine", default="native")
     add("--faults", nargs="*", choices=FAULTS, default=[])
-    add("--gap", type=int, default=40, help="steps between faults; a run has eight times as many")
+    add("--gap", type=int, default=40, help="steps between faults; a run has nine times as many")
     add("--commit-every", type=int, default=10)
     add("--name", help="of this run, which must be new; by default `calm` or `faults`")
     add("--secret-file", type=Path, required=True, help="the same secret on every machine")
@@ -237,10 +264,15 @@ def main() -> None:
     add("--out", type=Path, required=True, help="where this machine leaves its events and measurements")
     add("--port", type=int, default=8200, help="this and the next 99")
     add("--limit-s", type=float, default=1500.0, help="everything is ended after this long")
+    add("--start-at", type=float, default=0.0, help="a Unix time, so that a slow launcher does not count")
+    add("--plan-only", action="store_true", help="fill this machine's cache of plans, and exit")
     args = parser.parse_args()
+    if args.plan_only:
+        line = [sys.executable, "-m", "meshcut.cli", "plan", str(JOB), *mesh_flags(args), "--engine", args.engine]
+        sys.exit(subprocess.call(line, stdout=subprocess.DEVNULL))
     args.name, args.is_rehearsal = args.name or ("faults" if args.faults else "calm"), args.hosts is None
     if args.machines < max(2 * args.rack, args.rack + len(FAULTS)):
-        parser.error("The machines must fill two racks, and one rack with five more. Lower --rack.")
+        parser.error("The machines must fill two racks, and one rack with six more. Lower --rack.")
     needed = FIRST_AGENT + args.machines + (args.rack + 2 if args.faults else 0)
     if args.is_rehearsal:
         os.environ["MESHCUT_REHEARSAL"], args.hosts = "1", ["127.0.0.1"] * needed

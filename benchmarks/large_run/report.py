@@ -19,6 +19,13 @@ from typing import NamedTuple
 ABORT_WITHIN_S = 10.0
 CLOCK_SKEW_S = 0.5
 """By another machine's clock, an abort may come this long before its cause."""
+WORKER_PHASES = {
+    "joins": "told to join",
+    "has connected": "connected",
+    "has its state": "has the state",
+    "begins to step": "begins its first step",
+}
+"""What each worker logs in a generation, and the name of that phase."""
 
 
 class Row(NamedTuple):
@@ -58,6 +65,35 @@ def read_runs(folders: Iterable[Path]) -> dict[str, Run]:
     return {name: Run(map(json.loads, lines[name])) for name in sorted(lines)}
 
 
+def phase_row(name: str, events: Iterable[dict], since: float) -> Row:
+    """Returns when half of the machines had finished a phase, when 90% had, and when which had as the last."""
+    ends_s = sorted((at - since, host) for host, at in {each.get("host", ""): each["time"] for each in events}.items())
+    if not ends_s:
+        return Row(f"    {name}", "not measured")
+    times = "; ".join(f"{ends_s[math.ceil(share * len(ends_s)) - 1][0]:.2f}" for share in (0.5, 0.9, 1))
+    return Row(f"    {name}", f"{times} s ({ends_s[-1][1]})" if len(ends_s) > 1 else f"{ends_s[0][0]:.2f} s")
+
+
+def generation_rows(run: Run, generation: int, since: float) -> Iterator[Row]:
+    for kind, name in WORKER_PHASES.items():
+        yield phase_row(name, (event for event in run.of(kind) if event["generation"] == generation), since)
+
+
+def start_rows(run: Run) -> Iterator[Row]:
+    stepped_at = run.next_time("step")
+    launches, last_join = run.of("launched", until=stepped_at), run.of("joins", until=stepped_at)[-1]
+    since = launches[0]["time"]
+    yield Row("the start, from the first launch: median; 90%; last machine", "")
+    yield phase_row("launched", launches, since)
+    yield phase_row("a coordinator leads", run.of("leading")[:1], since)
+    yield phase_row("agent has reached one", run.of("has reached coordinator", until=stepped_at)[::-1], since)
+    yield phase_row("has the program", run.of("has the program", until=stepped_at), since)
+    yield phase_row("has loaded it", run.of("has loaded the program", until=last_join["time"]), since)
+    yield from generation_rows(run, last_join["generation"], since)
+    yield phase_row("the first step is reported", run.of("step")[:1], since)
+    yield phase_row("the first commit", run.of("commit")[:1], since)
+
+
 def training_rows(run: Run) -> Iterator[Row]:
     stepped_at, step_s = run.next_time("step"), statistics.median(run.periods_s)
     launched_at, led_at = run.of("launched", until=stepped_at)[-1]["time"], run.next_time("leading")
@@ -94,11 +130,15 @@ def fault_rows(run: Run) -> Iterator[Row]:
         last_at = max(aborted_at.get(rank, math.inf) for rank in expected)
         text = f"{last_at - struck_at:.2f} s"
         yield Row(f"{fault}: the last of {len(expected):,} aborts", text, last_at - struck_at > ABORT_WITHIN_S)
-        resumed_at = run.next_time("resume", struck_at)
-        stepped_s = run.next_time("step", resumed_at) - last_at
-        began_s = max(stepped_s - statistics.median(run.periods_s), resumed_at - last_at)
-        text = f"{resumed_at - last_at:.2f} s; about {began_s:.2f} s; {stepped_s:.2f} s"
-        yield Row("  from there to the resume; the next step's start; its end", text, not math.isfinite(stepped_s))
+        if not (resumes := run.of("resume", struck_at)) or not (steps := run.of("step", resumes[0]["time"])):
+            yield Row("  the next step", "it never came", is_broken=True)
+            continue
+        resume = run.of("resume", until=steps[0]["time"] + 1e-6)[-1]
+        repeated = run.of("step", until=resumes[0]["time"])[-1]["step"] - resume["step"]
+        yield Row("  from there: median; 90%; last machine", f"({repeated} steps are repeated)")
+        yield from generation_rows(run, resume["generation"], last_at)
+        yield phase_row("the resume is reported", [resume], last_at)
+        yield phase_row("the next step is reported", steps[:1], last_at)
 
 
 def resource_rows(run: Run) -> Iterator[Row]:
@@ -147,7 +187,7 @@ def main() -> None:
         sections[name] = [Row("commits", "none", is_broken=True)]
         if run.periods_s and run.of("commit"):
             export = Row("export while training", spread([each["seconds"] for each in run.of("exported")], "s"))
-            sections[name] = [*training_rows(run), *fault_rows(run), export, *resource_rows(run)]
+            sections[name] = [*start_rows(run), *training_rows(run), *fault_rows(run), export, *resource_rows(run)]
     sections["all runs"] = list(agreement_rows(runs.values()))
     for name, rows in sections.items():
         print(name, *(f"  {row.name:60}{row.text}{'   BROKEN' * row.is_broken}" for row in rows), sep="\n")

@@ -59,7 +59,7 @@ class Decoder(nn.Module):
         return self.unembed(self.final_norm(x))
 
 
-def split(model: Decoder, mesh: DeviceMesh, dtype: torch.dtype) -> None:
+def split(model: Decoder, mesh: DeviceMesh, dtype: torch.dtype, compiles: bool) -> None:
     """Shards the model in place. It keeps gathered weights and all activations, which is fastest."""
     ends = {"embed": RowwiseParallel(input_layouts=Replicate()), "unembed": ColwiseParallel(use_local_output=False)}
     parallelize_module(model, mesh["model"], ends)
@@ -68,6 +68,8 @@ def split(model: Decoder, mesh: DeviceMesh, dtype: torch.dtype) -> None:
         parallelize_module(block, mesh["model"], plan)
         for norm in (block.attn_norm, block.mlp_norm):  # One all-reduce of its gradient then serves all its readers.
             norm.register_forward_hook(lambda _, __, h: DTensor.from_local(h, mesh["model"], [Replicate()]))
+        if compiles:
+            block.compile()
     policy = MixedPrecisionPolicy(dtype, torch.float32)
     for module in (*model.blocks, model):
         fully_shard(module, mesh=mesh["data"], mp_policy=policy, reshard_after_forward=False)

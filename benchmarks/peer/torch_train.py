@@ -15,6 +15,8 @@ from pathlib import Path
 import jax
 import numpy as np
 
+MOST_STEPS = 2000
+"""The batches are made beforehand, so a run that is timed until it is stopped needs an end."""
 ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "GLOO_SOCKET_IFNAME": "lo",
@@ -31,13 +33,20 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=kind, required=True)
     for name, default in {"steps": 10, "seed": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument(
+        "--use",
+        nargs="*",
+        choices=["compile", "onednn"],
+        default=[],
+        help="torch.compile for each block; oneDNN's float32 matmul, since MKL's runs at half speed on AMD",
+    )
     args = parser.parse_args()
     mesh = {axis: int(size) for axis, size in (each.split("=") for each in args.mesh.split(","))}
     module, size = runpy.run_path(args.job), args.set.removeprefix("size=")
     job, dtype = module["build"](size, mesh), np.dtype(module["SIZES"][size].dtype).name
 
     weights = jax.jit(job.init)(jax.random.key(args.seed))["params"]
-    batches = jax.tree.map(lambda *each: np.stack(each), *map(job.batch, range(args.steps)))
+    batches = jax.tree.map(lambda *each: np.stack(each), *map(job.batch, range(min(args.steps, MOST_STEPS))))
     args.run_dir.mkdir(parents=True)
     np.savez(args.run_dir / "arrays.npz", **weights.pop("blocks"), **weights, **batches)
 
@@ -51,6 +60,7 @@ def main() -> None:
                 rank,
                 *mesh.values(),
                 dtype,
+                *args.use,
             ]
             stack.callback(subprocess.Popen(list(map(str, command)), env=os.environ | ENVIRONMENT).terminate)
         if any(os.wait()[1] for _ in range(workers)):

@@ -1,4 +1,4 @@
-"""One worker of torch_train.py. Its arguments are the run's folder, the rank, the mesh's two sizes and the dtype."""
+"""One worker of torch_train.py. It takes the run's folder, the rank, the mesh's sizes, the dtype and the options."""
 
 import json
 import sys
@@ -14,17 +14,17 @@ from torch.distributed.tensor.parallel import loss_parallel
 from torch.nn import functional
 
 
-def work(folder: Path, rank: int, data: int, model_ways: int, dtype: torch.dtype) -> None:
+def work(folder: Path, rank: int, data: int, model_ways: int, dtype: torch.dtype, options: list[str]) -> None:
     library = torch.library.Library("aten", "IMPL")
-    if dtype == torch.float32:  # The default is MKL's matmul, which runs at half speed on AMD's processors.
+    if "onednn" in options and dtype == torch.float32:
         library.impl("mm", lambda a, b: torch.ops.mkldnn._linear_pointwise(a, b.T, None, "none", [], ""), "CPU")
     distributed.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=data * model_ways)
     mesh = init_device_mesh("cpu", (data, model_ways), mesh_dim_names=("data", "model"))
     arrays = {name: torch.from_numpy(array) for name, array in np.load(folder / "arrays.npz").items()}
     batches = [arrays.pop(name).long().chunk(data, 1)[mesh["data"].get_local_rank()] for name in ("inputs", "targets")]
     model = torch_decoder.Decoder(arrays, batches[0].shape[-1])
-    torch_decoder.split(model, mesh, dtype)
-    optimizer = torch.optim.AdamW(model.parameters(), 3e-4, eps=1e-6, weight_decay=1e-4)
+    torch_decoder.split(model, mesh, dtype, compiles="compile" in options)
+    optimizer = torch.optim.AdamW(model.parameters(), 3e-4, eps=1e-6, weight_decay=1e-4, fused=True)
 
     for step, (inputs, targets) in enumerate(zip(*batches, strict=True), 1):
         with loss_parallel():
@@ -45,4 +45,4 @@ def work(folder: Path, rank: int, data: int, model_ways: int, dtype: torch.dtype
 
 
 if __name__ == "__main__":
-    work(Path(sys.argv[1]), *map(int, sys.argv[2:5]), getattr(torch, sys.argv[5]))
+    work(Path(sys.argv[1]), *map(int, sys.argv[2:5]), getattr(torch, sys.argv[5]), sys.argv[6:])

@@ -9,7 +9,8 @@ from functools import partial
 import hlo_traffic
 from hlo_traffic import Instruction
 
-from meshcut.backends.accelerator.schedule import fusion_bytes
+from meshcut.backends.accelerator.schedule import Replay, fusion_bytes
+from meshcut.hardware.catalogue import TARGETS
 
 SCHEDULER_LOG = {"TF_CPP_MIN_LOG_LEVEL": "0", "TF_CPP_VMODULE": "latency_hiding_scheduler=1"}
 """The environment in which the GPU compiler logs its own model of the time that each computation takes."""
@@ -98,6 +99,18 @@ def roofline_parts(hlo: str, is_causal: bool = False) -> dict[str, float]:
     return {part: _total(hlo, partial(own, part), is_causal) for part in LIBRARIES}
 
 
+def replayed_seconds(hlo: str, devices: int) -> float:
+    """Returns the step's time with its waits for collectives, in the compiled order and at the floor's rates."""
+
+    class AtTheFloorsRates(Replay):
+        def computing(self, each: Instruction) -> dict[str, float]:
+            library_s = _arithmetic_seconds(each) if each.opcode == "custom-call" else 0
+            return {"libraries": library_s} if library_s else super().computing(each)
+
+    target = replace(TARGETS["h100"], memory_bytes_per_s=MEMORY_BYTES_PER_S)
+    return AtTheFloorsRates(hlo, target, devices).run("ENTRY").total()
+
+
 def gpu_collectives(hlo: str, devices: int) -> dict[str, float]:
     """Counts collectives, their groups, and what a device sends to other machines if each ring crosses once."""
 
@@ -136,6 +149,7 @@ def _arithmetic_seconds(call: Instruction) -> float:
         return 2 * math.prod(_dims(call.operands[0])) * _dims(call)[-1] / MATMUL_FLOPS_PER_S
     if found := re.search("meshcut_attention_(forward|queries|keys)", call.attributes):  # A causal mask is assumed.
         q, k, matmuls = {"forward": (1, 2, 2), "queries": (1, 3, 5), "keys": (3, 1, 4)}[found[1]]
+        matmuls -= 2 * (_dims(call.operands[0])[-1] == 5)  # The flash kernel's spans say how often it sweeps.
         return matmuls * math.prod(_dims(call.operands[q])) * _dims(call.operands[k])[1] / ATTENTION_FLOPS_PER_S
     if "__cudnn$fmha" in call.attributes:
         # A causal mask halves each matmul. The forward pass has two, and the backward pass five.

@@ -54,7 +54,8 @@ def commands(args: argparse.Namespace) -> list[list[str]]:
     common += ["--workers", str(args.workers)]
     if args.me:
         return [[*meshcut, "agent", *common]]
-    mesh = ["--mesh", f"data={len(args.hosts)},model={args.workers}", "--workers-per-machine", str(args.workers)]
+    working = len(args.hosts) - args.spares
+    mesh = ["--mesh", f"data={working},model={args.workers}", "--workers-per-machine", str(args.workers)]
     place = ["--listen", leader, "--etcd", f"https://{etcd}"]
     train = [*meshcut, "train", str(JOB), *mesh, *place, *common, *shlex.split(args.flags)]
     return [[*meshcut, "etcd", "etcd", "--new", "--members", etcd, *secret], train]
@@ -66,6 +67,7 @@ def main() -> None:
     add("hosts", type=lambda text: text.split(","))
     add("--me", type=int, required=True, help="this machine's place among the hosts")
     add("--workers", type=int, default=8, help="on each machine")
+    add("--spares", type=int, default=0, help="how many of the hosts the mesh leaves out")
     add("--meshcut", default="meshcut", help="the command to measure")
     add("--flags", default="--steps 30 --commit-every 10 --trace trace.json.gz --trace-steps 1-11", help="for `train`")
     add("--kill-after-s", type=float, help="the second host kills a worker this long after starting it")

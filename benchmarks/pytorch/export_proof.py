@@ -79,7 +79,9 @@ def main() -> None:
         job = job_on(Path(directory), arguments.lora)
         measured("recording the job", lambda: jax.eval_shape(job.init, jax.random.key(0)))
         profile = cProfile.Profile()
-        describe = (lambda: profile.runcall(job.model_folder)) if arguments.profile else job.model_folder
+        describe = (
+            (lambda: profile.runcall(job.frontend.model_folder)) if arguments.profile else job.frontend.model_folder
+        )
         folder = measured("describing the folder", describe)
     print(folder.problem or getattr(folder, "difference", "") or sorted(folder.weights))
     if arguments.profile:

@@ -48,7 +48,7 @@ def main() -> None:
         for number in range(BATCHES):
             start = time.process_time()
             job.batch(number)
-            getattr(job, "confirm_step", int)(number)
+            job.frontend.confirm_step(number)
             times.append(time.process_time() - start)
         print(f"{layers} layers: ready after {times[0]:.1f} s, and then {statistics.median(times) * 1e3:.1f} ms a step")
 

@@ -425,7 +425,7 @@ def outcome(case):
     try:
         for n in range(STEPS):
             start, batch = time.process_time(), made.batch(n)
-            getattr(made, "confirm_step", int)(n)
+            made.frontend.confirm_step(n)
             times.append(time.process_time() - start)
             state, metrics = step(state, batch)
             got.append(metrics)

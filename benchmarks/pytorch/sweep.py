@@ -199,7 +199,7 @@ class Case:
             each.data.copy_(torch.from_numpy(np.array(trained.get(name, each.data.numpy()))))
         model._keys_to_ignore_on_save = None  # Marian would leave out weights that it has trained.
         getattr(model, "policy", model).save_pretrained(self.folder / "saved")
-        self.export(job.model_folder(), trained)
+        self.export(job.frontend.model_folder(), trained)
         ours, theirs = (self.reloaded(self.folder / name, is_adapter).state_dict() for name in ("exported", "saved"))
         return errors | {f"exported {name}": not torch.equal(ours[name], theirs[name]) for name in theirs}
 

@@ -3,19 +3,24 @@
 import contextlib
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from checker.faults.injection import Missed, Strike, any_worker, fault
+from checker.faults.injection import Missed, Strike, any_machine, any_worker, fault, on_machine
 from checker.lab.cluster import PATIENCE_S, Cluster, Layout
 from checker.processes import send_signal
 
-STEPS_PAST_COMMIT = 10
+STEPS_PAST_COMMIT = {"kept": 10, "guarded": 4}
+COPYING_S = 0.5
 
 
 def has_rare_commits(layout: Layout) -> bool:
     return layout.job == "kept"
+
+
+def has_partners(layout: Layout) -> bool:
+    return layout.job == "guarded"
 
 
 @fault("kill-worker-with-slots", has_rare_commits)
@@ -34,6 +39,50 @@ def kill_coordinator(cluster: Cluster):
     strike = Strike([leader], lasts=False)
     send_signal([cluster.pid_of("coordinator", leader)], SIGKILL)
     yield strike
+
+
+@fault("kill-machine-with-slots", has_partners)
+def kill_machine(cluster: Cluster):
+    _await_steps(cluster)
+    time.sleep(COPYING_S)
+    machine = any_machine(cluster)
+    strike = on_machine(cluster, machine)
+    machine.kill()
+    yield strike
+    cluster.start(machine)
+
+
+@fault("pause-machine-with-slots", has_partners)
+def pause_machine(cluster: Cluster):
+    """It stays paused until a spare has its ranks."""
+    _await_steps(cluster)
+    time.sleep(COPYING_S)
+    machine, since = any_machine(cluster), cluster.mark()
+    strike = on_machine(cluster, machine)
+    machine.freeze()
+    yield strike
+    cluster.wait(lambda: cluster.events("resume", since), PATIENCE_S)
+    machine.wake()
+
+
+@fault("torn-copies", has_partners)
+def torn_copies(cluster: Cluster):
+    """A machine is paused, one bit changes in each copy that the others hold, and the machine is killed."""
+    _await_steps(cluster)
+    machine = any_worker(cluster, beside_leader=False).machine
+    strike = on_machine(cluster, machine)
+    machine.freeze()
+    time.sleep(COPYING_S)
+    for other in {*cluster.machines} - {machine}:
+        for file in _slot_files(cluster.pid_of("agent", other), "copies"):
+            content = bytearray(file.read_bytes())
+            content[0] ^= 1
+            content[len(content) // 2] ^= 1
+            with file.open("r+b") as opened:
+                opened.write(content)
+    machine.kill()
+    yield strike
+    cluster.start(machine)
 
 
 @fault("torn-slots", has_rare_commits)
@@ -68,7 +117,7 @@ def _spoil(cluster: Cluster, change: Callable[[bytes, bytes, bytes], bytes]) -> 
     send_signal([worker.pid], SIGSTOP)
     time.sleep(0.3)
     try:
-        own, other = (next(_slot_files(each.pid), None) for each in (worker, neighbour))
+        own, other = (next(iter(_slot_files(each.pid)), None) for each in (worker, neighbour))
         if own is None or other is None:
             raise Missed
         content = own.read_bytes()
@@ -82,17 +131,22 @@ def _spoil(cluster: Cluster, change: Callable[[bytes, bytes, bytes], bytes]) -> 
 def _await_steps(cluster: Cluster) -> None:
     """Waits until the run is well past a new commit, and notes how much memory each machine's slots take then."""
     cluster.await_commits(1)
-    wanted = cluster.events("commit")[-1]["step"] + STEPS_PAST_COMMIT
+    wanted = cluster.events("commit")[-1]["step"] + STEPS_PAST_COMMIT[cluster.layout.job]
     if not cluster.wait(lambda: cluster.mark() and cluster.events("step")[-1]["step"] >= wanted, PATIENCE_S):
         raise Missed
     for machine in dict.fromkeys(worker.machine for worker in cluster.workers()):
-        held_bytes = sum(512 * file.stat().st_blocks for file in _slot_files(cluster.pid_of("agent", machine)))
+        held_bytes = sum(_slot_files(cluster.pid_of("agent", machine)).values())
         workers = cluster.workload.workers_per_machine
         cluster.log.write({"saw": "slots", "time": time.time(), "host": machine.name, "bytes": held_bytes // workers})
 
 
-def _slot_files(pid: int) -> Iterator[Path]:
+def _slot_files(pid: int, kind: str = "slots") -> dict[Path, int]:
+    """Returns the bytes that each file holds. An agent opens a slot again for as long as it sends that to a partner."""
+    by_inode: dict[int, tuple[Path, int]] = {}
     for path in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
-            if os.readlink(path).startswith("/memfd:slots"):
-                yield path
+            if (name := os.readlink(path)).startswith(f"/memfd:{kind}"):
+                found = path.stat()
+                if os.readlink(path) == name:  # Its number may have gone to another file meanwhile.
+                    by_inode.setdefault(found.st_ino, (path, 512 * found.st_blocks))
+    return dict(by_inode.values())

@@ -13,7 +13,7 @@ from checker.lab.machines import Machine
 
 SHORT_STALL_S = 11.0
 """Longer than the report may take, so that the end of the fault is never what brings it."""
-HAND_OVER_PATIENCE_S = 60.0
+REASSIGNMENT_PATIENCE_S = 60.0
 
 Stall = Callable[[Machine], contextlib.AbstractContextManager[None]]
 
@@ -76,7 +76,7 @@ def _until_replaced(stall: Stall, cluster: Cluster) -> Iterator[Strike]:
     with stall(machine):
         time.sleep(limit_s)
         since = cluster.mark()
-        cluster.wait(lambda: len(cluster.events("commit", since)) >= 2, HAND_OVER_PATIENCE_S)
+        cluster.wait(lambda: len(cluster.events("commit", since)) >= 2, REASSIGNMENT_PATIENCE_S)
         yield strike
 
 
@@ -85,7 +85,7 @@ def slow_machine(cluster: Cluster):
     """A machine runs for a quarter of the time until it is reported. A second fault then meets the move."""
     machine = any_worker(cluster, beside_leader=False).machine
     strike, since = Strike([machine], lasts=False), cluster.mark()
-    while not cluster.events("slow", since) and time.time() < strike.time + HAND_OVER_PATIENCE_S:
+    while not cluster.events("slow", since) and time.time() < strike.time + REASSIGNMENT_PATIENCE_S:
         machine.freeze()
         time.sleep(0.3)
         machine.wake()

@@ -17,7 +17,7 @@ def check_stalls(record: Record, verdict: Verdict) -> None:
         if fault.kind.stalls:
             _check_report(record, fault, verdict)
         if fault.stall_limit_s is not None:
-            _check_hand_over(record, fault, fault.time + fault.stall_limit_s, verdict)
+            _check_reassignment(record, fault, fault.time + fault.stall_limit_s, verdict)
         if fault.kind.moves:
             _check_move(record, fault, verdict)
     for moved in record.events("moved"):
@@ -31,7 +31,7 @@ def _check_report(record: Record, fault: Fault, verdict: Verdict) -> None:
     verdict.require(is_named, "stall", fault.time, detail)
 
 
-def _check_hand_over(record: Record, fault: Fault, limit_at: float, verdict: Verdict) -> None:
+def _check_reassignment(record: Record, fault: Fault, limit_at: float, verdict: Verdict) -> None:
     aborts = between(record.events("abort"), fault.time)
     first_report = {event["rank"]: event["time"] for event in reversed(aborts)}
     delays = {one.rank: first_report.get(one.rank, math.inf) - limit_at for one in members(record, fault.time)}

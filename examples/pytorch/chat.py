@@ -1,4 +1,4 @@
-"""Fine-tunes a chat model with TRL's trainer and LoRA. docs/trainers.md goes through it.
+"""Fine-tunes a chat model with TRL's trainer and LoRA. docs/huggingface.md goes through it.
 
     meshcut train examples/pytorch/chat.py --mesh data=4 --steps 60 --run-dir runs/chat
     meshcut export runs/chat pirate --huggingface

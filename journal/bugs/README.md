@@ -32,6 +32,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 
 ## Answers
 
+- [A healthy jax worker was replaced after an abort](gloo_waits_for_ever_for_half_a_message.md)
 - [`decide_once` replaced an array by an unrelated one](gradient_penalty_wrong_under_cap.md)
 - [A `custom_vjp` that recomputes gave a wrong gradient, with no cap or flag](custom_vjp_wrong_gradient_as_written.md)
 - [Two scans over a `custom_vjp` that recomputes never finished compiling](recomputing_custom_vjp_hangs.md)

@@ -16,7 +16,7 @@ The first part now also tries saturated scores on the gradients, and keys with a
 
 **Test.** `tests/fuzz/exactness/test_exactness.py`: "narrowed after the maximum", and the near misses.
 
-**Cost.** Fusing one attention took 41 to 88 ms, against 46 to 57 ms, on a busy core. A few spellings that [the manual](../../docs/attention.md#what-is-left-alone) lists are no longer fused.
+**Cost.** Fusing one attention took 41 to 88 ms, against 46 to 57 ms, on a busy core. A few spellings that [the manual](../../docs/planning.md#fused-attention) lists are no longer fused.
 
 **A campaign.** `python -m tests.fuzz.exactness` ran 485 new programs, from seeds 1000 to 1371 and 1631 to 1743, and none failed. 120 ran as written, and 295 agreed with the code to a few roundings.
 68 fused attentions differed by more, but were within three times the code's own distance from float64. Two had a leaf that is zero but for rounding.

@@ -1,6 +1,6 @@
 # A lost majority needs every member, and the log in etcd only grows
 
-**How it showed.** [Storage](../../docs/local-disks.md#running-etcd) and [the journal](../etcd.md) admitted both. Neither has a script, and neither loses data.
+**How it showed.** [Storage](../../docs/storage.md#running-etcd) and [the journal](../etcd.md) admitted both. Neither has a script, and neither loses data.
 
 **Cause.** Suppose that A and C are up with the same log, and B is silent. Either all three stopped in a power cut, or A and B
 then committed more, and A's disk was put back. A and C hold the same logs in both cases, so whatever they do in the first they do in

@@ -21,6 +21,7 @@ inline void set_hash_functions(nanobind::kwargs addresses) {
   set(hash_functions.update, "XXH3_64bits_update");
   set(hash_functions.digest, "XXH3_64bits_digest");
   set(cipher_functions.aes_gcm, "EVP_aes_128_gcm");
+  set(cipher_functions.aes_ecb, "EVP_aes_128_ecb");
   set(cipher_functions.create_context, "EVP_CIPHER_CTX_new");
   set(cipher_functions.free_context, "EVP_CIPHER_CTX_free");
   set(cipher_functions.begin, "EVP_EncryptInit_ex");

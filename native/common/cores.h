@@ -66,7 +66,7 @@ class Cores {
     explicit Offer(Cores& cores) : cores_(cores) {
       move_to(only_core(this_core()));
       cores_.give_up(cores_.own_);
-      if (delay_ns() - cores_.delay_ns_ > kSharedNs) cores_.table_[CPU_SETSIZE].until_ns = now_ns() + kCrowdedNs;
+      if (delay_ns_ - cores_.delay_ns_ > kSharedNs) cores_.table_[CPU_SETSIZE].until_ns = now_ns() + kCrowdedNs;
     }
     Offer(const Offer&) = delete;
     ~Offer() {
@@ -75,10 +75,14 @@ class Cores {
       cores_.delay_ns_ = delay_ns();
     }
 
+    // Returns how long other threads have kept this one off its core since the offer began.
+    int64_t others_ran_ns() const { return delay_ns() - delay_ns_; }
+
    private:
     static void move_to(const cpu_set_t& cores) { sched_setaffinity(0, sizeof cores, &cores); }
 
     Cores& cores_;
+    const int64_t delay_ns_ = delay_ns();
   };
 
   // Claims the core that this thread is on if it is free, or renews the claim that it has there.

@@ -1,4 +1,5 @@
-// Authenticates the bytes between machines, so that no flipped bit and nobody who lacks the job's secret can alter them.
+// Authenticates the bytes between machines, so that no flipped bit and nobody who lacks the job's secret can alter
+// them.
 #pragma once
 
 #include <array>
@@ -6,6 +7,8 @@
 #include <memory>
 #include <new>
 #include <span>
+
+#include "ghash.h"
 
 namespace meshcut {
 
@@ -18,6 +21,7 @@ struct CipherFunctions {
   int (*update)(void* context, void* out, int* out_bytes, const void* in, int bytes);
   int (*finish)(void* context, void* out, int* out_bytes);
   int (*control)(void* context, int request, int bytes, void* data);
+  const void* (*aes_ecb)() = nullptr;  // Without this, OpenSSL hashes the bytes too.
 };
 
 // This must be set once, before the first Mac is made.
@@ -36,7 +40,15 @@ struct LinkKeys {
 class Mac {
  public:
   explicit Mac(const MacKey& key) : context_(cipher_functions.create_context(), cipher_functions.free_context) {
-    check(context_ && cipher_functions.begin(context_.get(), cipher_functions.aes_gcm(), nullptr, &key, nullptr));
+    check(context_ != nullptr);
+    if (hashes_) {
+      HashBlock zeros{}, hash_key;
+      int unused;
+      check(cipher_functions.begin(context_.get(), cipher_functions.aes_ecb(), nullptr, &key, nullptr));
+      check(cipher_functions.update(context_.get(), &hash_key, &unused, &zeros, sizeof zeros));
+      ghash_.set_key(hash_key);
+    }
+    check(cipher_functions.begin(context_.get(), cipher_functions.aes_gcm(), nullptr, &key, nullptr));
   }
 
   void add(std::span<const std::byte> bytes) {
@@ -47,6 +59,7 @@ class Mac {
       is_open_ = true;
       add(std::as_bytes(std::span(tag_)));
     }
+    if (hashes_) return ghash_.add(bytes);
     int unused;
     check(cipher_functions.update(context_.get(), nullptr, &unused, bytes.data(), bytes.size()));
   }
@@ -56,6 +69,10 @@ class Mac {
       int unused;
       check(cipher_functions.finish(context_.get(), tag_.data(), &unused));
       check(cipher_functions.control(context_.get(), kGetTag, sizeof tag_, tag_.data()));
+      if (hashes_) {  // OpenSSL was given no bytes, so its tag is the mask that GMAC adds to the hash.
+        const HashBlock hash = ghash_.finish();
+        tag_ = {tag_[0] ^ hash[0], tag_[1] ^ hash[1]};
+      }
       is_open_ = false;
     }
     return tag_[0];
@@ -70,7 +87,9 @@ class Mac {
   }
 
   std::unique_ptr<void, void (*)(void*)> context_;
-  std::array<uint64_t, 2> tag_{};
+  bool hashes_ = cipher_functions.aes_ecb && has_wide_ghash();
+  Ghash ghash_;
+  HashBlock tag_{};
   uint64_t segments_ = 0;
   bool is_open_ = false;
 };

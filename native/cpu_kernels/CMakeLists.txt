@@ -1,5 +1,5 @@
 meshcut_module(_kernels module.cc attention_call.cc contraction.cc instruction_sets.cc spare_thread.cc stacks.cc
-               sort.cc threefry.cc unstack.cc workspaces.cc block_pool.cc ledger.cc ../common/imports.cc)
+               pooling.cc sort.cc threefry.cc unstack.cc workspaces.cc block_pool.cc ledger.cc ../common/imports.cc)
 target_link_libraries(_kernels PRIVATE ${CMAKE_DL_LIBS})
 
 # The kernels are compiled once for each instruction set, and the fastest that the machine has is chosen at run time.
@@ -20,4 +20,5 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   add_instruction_set(avx512 "${both}" ${avx512})
   add_instruction_set(avx512_vnni gemm.cc ${avx512} -mavx512vnni -DMESHCUT_ONLY=int8_t)
   add_instruction_set(avx512_bf16 "${both}" ${avx512} -mavx512bf16 -DMESHCUT_ONLY=BFloat16)
+  add_instruction_set(amx "${both}" ${avx512} -mavx512bf16 -mamx-tile -mamx-bf16 -DMESHCUT_ONLY=GroupedBFloat16)
 endif()

@@ -6,121 +6,16 @@
 
 #include <new>
 
-#include "attention_blocks.h"
-#include "attention_mask.h"
+#include "attention_scorer.h"
 #include "spare_thread.h"
 
 namespace meshcut {
 namespace {
 
-constexpr int64_t kMostQueryBlocks = 8, kKeySpan = 8 * kBlock;
-constexpr int64_t kStateBytes = 192 << 10, kRoomWords = (kThreadBytes - kStateBytes) / sizeof(float);
-
-// Returns whether scores up to `ceiling` have a weight of zero in rows whose shifts are at least `least_shift`.
-bool is_negligible(float ceiling, float least_shift) { return ceiling == -INFINITY || ceiling - least_shift < -100; }
-
-float least_of(const float* values, int64_t count) {
-  float least = INFINITY;
-  for (int64_t i = 0; i < count; ++i) least = values[i] < least ? values[i] : least;
-  return least;
-}
-
-// Returns how many queries a task takes. The gradient needs five arrays for each block of them, and five for the keys.
-int64_t query_span(const Attention& attention) {
-  const int64_t features =
-      attention.features > attention.value_features ? attention.features : attention.value_features;
-  return smaller(kMostQueryBlocks, kRoomWords / (5 * kBlock * padded(features)) - 1) * kBlock;
-}
-
-// A task: one span of a head's queries, with one span of its keys if it is for the gradient.
-struct Part {
-  int64_t head, query_span, key_span;
-  bool begins_queries, begins_keys;  // Whether no earlier task has written their gradients.
-  // Whether it only sweeps all the keys for `Attention::means`. `means` in rules/attention/plain.py says why.
-  bool finds_means = false;
-};
-
-// What one thread needs in either direction.
-template <class Stored>
-class Scorer {
- public:
-  Scorer(const Attention& attention, float* room) : attention_(attention), mask_(attention), free_(room) {}
-
- protected:
-  static const Stored* typed(const void* array) { return static_cast<const Stored*>(array); }
-  static void clear(float* block, int64_t features) {
-    std::memset(block, 0, kBlock * padded(features) * sizeof *block);
-  }
-
-  float* take_room(int64_t features) { return std::exchange(free_, free_ + kBlock * padded(features)); }
-  Rows rows(const auto& block, int64_t features) const { return {attention_, head_, block, features}; }
-
-  void aim_at(Part part) {
-    if (part.head != head_) {
-      head_ = part.head;
-      const bool may_skip = attention_.bias.data || attention_.mask.data || !attention_.ranges.empty();
-      mask_.aim_at(head_, may_skip && attention_.keys > kBlock ? reach() : NAN);
-    }
-    const int64_t span = query_span(attention_), first = part.query_span * span;
-    blocks_ = blocks_in(smaller(span, attention_.queries * attention_.groups - first), kBlock);
-    for (int64_t b = 0; b < blocks_; ++b) mask_.describe(queries_[b], first + b * kBlock);
-  }
-
-  void score(const QueryBlock& queries, Right q, Left k, Allowed allowed) {
-    multiply_blocks<Stored>(k, q, keys_.count, queries.count, attention_.features,
-                            [to = scores_, scale = attention_.scale](int64_t key, int64_t i, Floats sums) {
-                              store(to + key * kBlock + i, sums * scale);
-                            });
-    if (attention_.cap) apply_cap(queries);
-    mask_.apply(queries, keys_, allowed, scores_);
-  }
-
-  const Attention& attention_;
-  Mask mask_;
-  int64_t head_ = -1, blocks_;
-  QueryBlock queries_[kMostQueryBlocks];
-  KeyBlock keys_;
-  alignas(kLineBytes) float scores_[kBlock * kBlock];
-  alignas(kLineBytes) float slopes_[kBlock * kBlock];  // The cap's derivative at each score.
-
-  // Returns the place of a query's shift and total.
-  int64_t place_of(const QueryBlock& block, int64_t i) const {
-    return (head_ * attention_.groups + block.group[i]) * attention_.queries + block.position[i];
-  }
-
- private:
-  void apply_cap(const QueryBlock& queries) {
-    const float cap = attention_.cap, inverse = 1 / cap;
-    for (int64_t i = 0, end = keys_.count * kBlock; i < queries.count; i += kFloatLanes) {
-      for (int64_t at = i; at < end; at += kBlock) {
-        const Floats squashed = hyperbolic_tangent(load(scores_ + at) * inverse);
-        store(scores_ + at, squashed * cap);
-        store(slopes_ + at, (1 - squashed) * (1 + squashed));
-      }
-    }
-  }
-
-  float reach() const {
-    const Attention& a = attention_;
-    const auto of_queries = [&](const void* array, int64_t features) {
-      return greatest_magnitude<Stored>(array, head_, a.heads, a.queries, a.groups * features);
-    };
-    const auto of_keys = [&](const void* array, int64_t features) {
-      return greatest_magnitude<Stored>(array, head_, a.heads, a.keys, features);
-    };
-    float others = of_keys(a.v, a.value_features);
-    if (a.d_out) others += of_queries(a.out, a.value_features) + of_queries(a.d_out, a.value_features);
-    const float products = of_queries(a.q, a.features) * of_keys(a.k, a.features) * a.features * 1.01f;
-    return others == others ? products * std::fabs(a.scale) : NAN;
-  }
-
-  float* free_;
-};
-
 template <class Stored>
 class Forward : Scorer<Stored> {
   using Base = Scorer<Stored>;
-  using Base::attention_, Base::mask_, Base::blocks_, Base::queries_, Base::keys_, Base::scores_;
+  using Base::attention_, Base::mask_, Base::blocks_, Base::queries_, Base::keys_;
   using Base::rows, Base::typed, Base::take_room;
 
  public:
@@ -182,9 +77,10 @@ class Forward : Scorer<Stored> {
           k = rows(keys_, attention_.features).as_left(typed(attention_.k), k_room_);
           v = rows(keys_, attention_.value_features).as_right(typed(attention_.v), v_room_);
         }
-        Base::score(queries_[b], states_[b].q, k, allowed);
+        Base::score(queries_[b], states_[b].q, k, allowed, scores_);
         for (int64_t i = 0; i < queries_[b].count; i += kFloatLanes) weigh(states_[b], i);
-        multiply_blocks<Stored>({scores_, 1, kBlock}, v, queries_[b].count, attention_.value_features, keys_.count,
+        multiply_blocks<Stored>(ScoresAsLeft<true>{scores_}, v, queries_[b].count, attention_.value_features,
+                                keys_.count,
                                 [to = states_[b].sums, v, decays = decays_](int64_t i, int64_t j, Floats sums) {
                                   float* place = to + i * v.pitch + j;
                                   store(place, multiply_add<float>(load(place), broadcast(decays + i), sums));
@@ -231,13 +127,13 @@ class Forward : Scorer<Stored> {
 
   float *const k_room_, *const v_room_;
   State states_[kMostQueryBlocks];
-  alignas(kLineBytes) float decays_[kBlock];
+  alignas(kLineBytes) float scores_[kScoreWords], decays_[kBlock];
 };
 
 template <class Stored>
 class Backward : Scorer<Stored> {
   using Base = Scorer<Stored>;
-  using Base::attention_, Base::mask_, Base::blocks_, Base::queries_, Base::keys_, Base::scores_;
+  using Base::attention_, Base::mask_, Base::blocks_, Base::queries_, Base::keys_;
   using Base::rows, Base::typed, Base::take_room, Base::clear;
 
  public:
@@ -249,12 +145,13 @@ class Backward : Scorer<Stored> {
       for (float** each : {&state.q_rooms[0], &state.q_rooms[1], &state.d_q}) *each = take_room(features_);
       for (float*& each : state.d_out_rooms) each = take_room(value_features_);
     }
+    places_ = attention.cap ? 0 : (Base::end_ - Base::free_) / (sizeof(Scores) / sizeof(float));
   }
 
   void run(Part part) {
     Base::aim_at(part);
     for (int64_t b = 0; b < blocks_; ++b) begin(queries_[b], states_[b]);
-    if (part.finds_means) return find_means();
+    if (part.begins_queries) find_means(part.key_span);
     const int64_t end = smaller(attention_.keys, (part.key_span + 1) * kKeySpan);
     for (int64_t first = part.key_span * kKeySpan; first < end; first += kBlock) take_keys(first, part.begins_keys);
     for (int64_t b = 0; b < blocks_; ++b) {
@@ -263,10 +160,16 @@ class Backward : Scorer<Stored> {
   }
 
  private:
+  // A block's exponentials and their gradients. They become its weights, and the gradients of its dot products.
+  struct Scores {
+    alignas(kLineBytes) float weights[kScoreWords], gradients[kScoreWords];
+  };
+
   struct State {
+    Scores* kept[kKeySpan / kBlock];  // By the block of keys in the task's span, if the first sweep had room for them.
     alignas(kLineBytes) float shifts[kBlock], inverse_totals[kBlock], means[kBlock];
     float least_shift;
-    bool is_packed;
+    bool is_packed, is_transposed;
     float *q_rooms[2], *d_out_rooms[2], *d_q;
     Right q, q_transposed, d_out, d_out_transposed;
   };
@@ -277,10 +180,12 @@ class Backward : Scorer<Stored> {
       state.inverse_totals[i] = 1 / attention_.total[Base::place_of(block, i)];
     }
     state.least_shift = least_of(state.shifts, block.count);
-    state.is_packed = false;
+    state.is_packed = state.is_transposed = false;
+    for (Scores*& each : state.kept) each = nullptr;
   }
 
   void pack_transposed(const QueryBlock& block, State& state) {
+    if (std::exchange(state.is_transposed, true)) return;
     const Stored *q = typed(attention_.q), *d_out = typed(attention_.d_out);
     state.q_transposed = rows(block, features_).transposed_as_right(q, state.q_rooms[1]);
     state.d_out_transposed = rows(block, value_features_).transposed_as_right(d_out, state.d_out_rooms[1]);
@@ -295,17 +200,23 @@ class Backward : Scorer<Stored> {
     state.is_packed = true;
   }
 
-  void find_means() {
+  // Sweeps all the keys for `Attention::means`. `means` in rules/attention/plain.py says why.
+  void find_means(int64_t own_span) {
+    Scores* const places = reinterpret_cast<Scores*>(Base::free_);
+    int64_t used = 0;
     for (int64_t b = 0; b < blocks_; ++b) {
       pack_transposed(queries_[b], states_[b]);
       std::memset(states_[b].means, 0, sizeof states_[b].means);
     }
     for (int64_t first = 0; first < attention_.keys; first += kBlock) {
       visit_blocks(
-          first, [&] { pack_keys_as_left(); },
+          first, [] {},
           [&](const QueryBlock& block, State& state, Allowed allowed) {
-            score_twice(block, state, allowed);
-            for (int64_t i = 0; i < block.count; i += kFloatLanes) add_to_means(state, i);
+            const bool keeps = first / kKeySpan == own_span && used < places_;
+            Scores& scores = keeps ? places[used++] : passing_;
+            if (keeps) state.kept[first % kKeySpan / kBlock] = &scores;
+            score_twice(block, state, allowed, scores);
+            for (int64_t i = 0; i < block.count; i += kFloatLanes) add_to_means(state, i, scores);
           });
     }
     for (int64_t b = 0; b < blocks_; ++b) {
@@ -315,12 +226,14 @@ class Backward : Scorer<Stored> {
     }
   }
 
-  void add_to_means(State& state, int64_t i) {
+  void add_to_means(State& state, int64_t i, Scores& scores) {
     const Floats shift = load(state.shifts + i);
     Floats sum{};
 #pragma GCC unroll 4
     for (int64_t at = i, end = keys_.count * kBlock; at < end; at += kBlock) {
-      sum = multiply_add<float>(exponential(load(scores_ + at) - shift), load(d_scores_ + at), sum);
+      const Floats term = exponential(load(scores.weights + at) - shift);
+      store(scores.weights + at, term);
+      sum = multiply_add<float>(term, load(scores.gradients + at), sum);
     }
     store(state.means + i, load(state.means + i) + sum);
   }
@@ -328,6 +241,7 @@ class Backward : Scorer<Stored> {
   // Visits the blocks of queries that give some weight to a block of keys. Returns whether there were any.
   bool visit_blocks(int64_t first_key, auto pack, auto visit) {
     mask_.describe(keys_, first_key);
+    has_left_keys_ = false;
     bool is_packed = false;
     for (int64_t b = 0; b < blocks_; ++b) {
       const Allowed allowed = mask_.allowed(queries_[b], keys_);
@@ -339,20 +253,21 @@ class Backward : Scorer<Stored> {
   }
 
   // Computes a block's scores, and the gradients of its weights.
-  void score_twice(const QueryBlock& block, const State& state, Allowed allowed) {
-    Base::score(block, state.q_transposed, k_left_, allowed);
+  void score_twice(const QueryBlock& block, const State& state, Allowed allowed, Scores& scores) {
+    pack_keys_as_left();
+    Base::score(block, state.q_transposed, k_left_, allowed, scores.weights);
     multiply_blocks<Stored>(
         v_, state.d_out_transposed, keys_.count, block.count, value_features_,
-        [to = d_scores_](int64_t key, int64_t i, Floats sums) { store(to + key * kBlock + i, sums); });
+        [to = scores.gradients](int64_t key, int64_t i, Floats sums) { store(to + key * kBlock + i, sums); });
   }
 
   void pack_keys_as_left() {
+    if (std::exchange(has_left_keys_, true)) return;
     k_left_ = rows(keys_, features_).as_left(typed(attention_.k), k_rooms_[0]);
     v_ = rows(keys_, value_features_).as_left(typed(attention_.v), v_room_);
   }
 
   void pack_keys() {
-    pack_keys_as_left();
     k_right_ = rows(keys_, features_).as_right(typed(attention_.k), k_rooms_[1]);
     clear(d_k_, features_);
     clear(d_v_, value_features_);
@@ -371,21 +286,27 @@ class Backward : Scorer<Stored> {
 
   void add_block(const QueryBlock& block, const State& state, Allowed allowed) {
     const int64_t queries = block.count, keys = keys_.count;
-    score_twice(block, state, allowed);
     const bool has_replaced = allowed != Allowed::kAll && !attention_.adds_fill;
-    for (int64_t i = 0; i < queries; i += kFloatLanes) differentiate(state, i, has_replaced);
+    Scores* const kept = state.kept[keys_.first % kKeySpan / kBlock];
+    Scores& scores = kept ? *kept : passing_;
+    if (!kept) score_twice(block, state, allowed, scores);
+    if (kept && has_replaced) mask_.flag(block, keys_);
+    for (int64_t i = 0; i < queries; i += kFloatLanes) {
+      kept ? differentiate<true>(state, i, has_replaced, scores) : differentiate<false>(state, i, has_replaced, scores);
+    }
     for (int64_t key = 0; queries % kTerms<Stored> && key < keys; ++key) {  // Completes the last word with a zero.
-      for (float* words : {scores_, d_scores_})
+      for (float* words : {scores.weights, scores.gradients})
         store(reinterpret_cast<Stored*>(words + key * kBlock) + queries, Stored{});
     }
-    add_product({scores_, kBlock, 1}, state.d_out, keys, value_features_, queries, d_v_);
-    add_product({d_scores_, kBlock, 1}, state.q, keys, features_, queries, d_k_);
-    const float* along_keys = kTerms<Stored> == 1 ? d_scores_ : d_scores_along_keys_;
-    add_product({along_keys, 1, kBlock}, k_right_, queries, features_, keys, state.d_q);
+    add_product(ScoresAsLeft<false>{scores.weights}, state.d_out, keys, value_features_, queries, d_v_);
+    add_product(ScoresAsLeft<false>{scores.gradients}, state.q, keys, features_, queries, d_k_);
+    const float* along_keys = kTerms<Stored> == 1 ? scores.gradients : gradients_along_keys_;
+    add_product(ScoresAsLeft<true>{along_keys}, k_right_, queries, features_, keys, state.d_q);
   }
 
   // Replaces a vector of queries' scores by their weights, and the weights' gradients by those of the dot products.
-  void differentiate(const State& state, int64_t i, bool has_replaced) {
+  template <bool HasExponentials>
+  void differentiate(const State& state, int64_t i, bool has_replaced, Scores& scores) {
     const Floats shift = load(state.shifts + i), inverse = load(state.inverse_totals + i), mean = load(state.means + i);
     const float scale = attention_.scale;
     const bool has_cap = attention_.cap;
@@ -394,18 +315,19 @@ class Backward : Scorer<Stored> {
       Floats gradients[kTerms<Stored>] = {};
       for (int term = 0; term < kTerms<Stored> && key + term < keys; ++term) {
         const int64_t row = (key + term) * kBlock;
-        const Floats weight = exponential(load(scores_ + row + i) - shift) * inverse;
-        Floats gradient = weight * ((load(d_scores_ + row + i) - mean) * scale);
+        const Floats found = load(scores.weights + row + i);
+        const Floats weight = (HasExponentials ? found : exponential(found - shift)) * inverse;
+        Floats gradient = weight * ((load(scores.gradients + row + i) - mean) * scale);
         if (has_cap) gradient *= load(Base::slopes_ + row + i);
         gradients[term] = has_replaced ? mask_.where_allowed(row + i, gradient, Floats{}) : gradient;
-        store_terms<Stored>(scores_ + row, i, weight);
-        store_terms<Stored>(d_scores_ + row, i, gradients[term]);
+        store_terms<Stored>(scores.weights + row, i, weight);
+        store_terms<Stored>(scores.gradients + row, i, gradients[term]);
       }
-      if (kTerms<Stored> > 1) store(d_scores_along_keys_ + key / 2 * kBlock + i, as_words<Stored>(gradients));
+      if (kTerms<Stored> > 1) store(gradients_along_keys_ + key / 2 * kBlock + i, as_words<Stored>(gradients));
     }
   }
 
-  static void add_product(Left left, Right right, int64_t rows, int64_t columns, int64_t terms, float* to) {
+  static void add_product(auto left, Right right, int64_t rows, int64_t columns, int64_t terms, float* to) {
     multiply_blocks<Stored>(left, right, rows, columns, terms, [to, right](int64_t i, int64_t j, Floats sums) {
       store(to + i * right.pitch + j, load(to + i * right.pitch + j) + sums);
     });
@@ -421,7 +343,10 @@ class Backward : Scorer<Stored> {
   float *k_rooms_[2], *v_room_, *d_k_, *d_v_;
   Left k_left_, v_;
   Right k_right_;
-  alignas(kLineBytes) float d_scores_[kBlock * kBlock], d_scores_along_keys_[kBlock / 2 * kBlock];
+  bool has_left_keys_;
+  int64_t places_;  // For how many blocks' scores there is room.
+  Scores passing_;
+  alignas(kLineBytes) float gradients_along_keys_[kScoreWords / 2];
 };
 
 // Runs sets of independent parts on the calling thread and the spare one.
@@ -431,7 +356,7 @@ class Threads {
   Threads(const Attention& attention, const Workspace& workspace) {
     static_assert(sizeof(Kernel) <= kStateBytes && std::is_trivially_destructible_v<Kernel>);
     for (int i = 0; i < 2; ++i) {
-      char* own = workspace.memory + kSumsBytes + i * kThreadBytes;
+      char* own = workspace.memory + i * kOwnBytes;
       kernels_[i] = new (own) Kernel(attention, reinterpret_cast<float*>(own + kStateBytes));
     }
   }
@@ -442,6 +367,7 @@ class Threads {
     State caller{kernels_[0], &part_of}, spare{kernels_[1], &part_of};
     const auto run = [](void* state, int64_t task, int64_t) {
       const auto [kernel, part_of] = *static_cast<State*>(state);
+      const MatrixRegisters registers;
       kernel->run((*part_of)(task));
     };
     run_tasks({parts, multiplies_each, run, &caller, &spare});
@@ -464,15 +390,14 @@ void attend(const Attention& attention, const Workspace& workspace) {
     return threads.run(heads * query_spans, multiplies_per_key * attention.keys, part_of);
   }
   Threads<Backward<Stored>> threads(attention, workspace);
-  threads.run(heads * query_spans, multiplies_per_key * attention.keys,
-              [&](int64_t task) { return Part{task / query_spans, task % query_spans, 0, false, false, true}; });
   // Parts that run together must share neither queries nor keys, so a round takes one diagonal of the grid of spans.
   // A head with a long diagonal is finished before the next, while it is in the cache.
   const int64_t diagonal = smaller(query_spans, key_spans), rounds = query_spans + key_spans - diagonal;
-  const int64_t together = diagonal < 4 ? heads : 1;
+  const int64_t together = diagonal < 4 ? kHeadsTogether : 1;
   for (int64_t first = 0; first < heads; first += together) {
+    const int64_t parts = smaller(together, heads - first) * diagonal;
     for (int64_t round = 0; round < rounds; ++round) {
-      threads.run(together * diagonal, 2 * multiplies_per_key * smaller(attention.keys, kKeySpan), [&](int64_t task) {
+      threads.run(parts, 2 * multiplies_per_key * smaller(attention.keys, kKeySpan), [&](int64_t task) {
         const int64_t head = first + task / diagonal, staying = task % diagonal, moving = (staying + round) % rounds;
         const bool is_new = round == 0 || (staying == diagonal - 1 && moving > staying);
         if (query_spans <= key_spans) return Part{head, staying, moving, round == 0, is_new};
@@ -488,6 +413,7 @@ void MESHCUT_ATTEND(const Attention& attention, const Workspace& workspace) {
 #if defined(MESHCUT_ONLY)
   attend<MESHCUT_ONLY>(attention, workspace);
 #else
+  if (attention.type == Element::kGroupedBF16) return attend<GroupedBFloat16>(attention, workspace);
   if (attention.type == Element::kBF16 && attention.rounds_weights) return attend<BFloat16>(attention, workspace);
   if (attention.type == Element::kBF16) return attend<WidenedBFloat16>(attention, workspace);
   if (attention.type == Element::kF16) return attend<Float16>(attention, workspace);

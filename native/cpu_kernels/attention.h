@@ -26,7 +26,7 @@ struct Range {
 };
 
 struct Attention {
-  Element type;
+  Element type;  // It is grouped only with `rounds_weights`.
   std::span<const int64_t> batch;
   int64_t heads, groups, queries, keys, features, value_features;
   const void *q, *k, *v;  // [batch..., query, head, group, feature], and twice [batch..., key, head, feature].
@@ -50,5 +50,6 @@ void attend_portable(const Attention& attention, const Workspace& workspace);
 void attend_avx2(const Attention& attention, const Workspace& workspace);
 void attend_avx512(const Attention& attention, const Workspace& workspace);
 void attend_avx512_bf16(const Attention& attention, const Workspace& workspace);  // Only for rounded bfloat16.
+void attend_amx(const Attention& attention, const Workspace& workspace);          // Only for grouped bfloat16.
 
 }  // namespace meshcut

@@ -33,10 +33,20 @@ namespace {
   return size >= 0.625f ? (x < 0 ? -far : far) : fma(sum * square, x, x);
 }
 
-// Word k of row i of a left operand is at words[i * row_step + k * word_step].
+// A left operand whose rows are `pitch` words apart.
 struct Left {
   const float* words;
-  int64_t row_step, word_step;
+  int64_t pitch;
+
+  const float* at(int64_t row, int64_t k) const { return words + row * pitch + k; }
+};
+
+// A left operand that is a block of scores, or its transpose. With constant strides, a tile needs fewer registers.
+template <bool Transposed>
+struct ScoresAsLeft {
+  const float* words;
+
+  const float* at(int64_t row, int64_t k) const { return words + (Transposed ? k * kBlock + row : row * kBlock + k); }
 };
 
 // Word k of column j of a right operand is at words[k * pitch + j].
@@ -45,18 +55,58 @@ struct Right {
   int64_t pitch;
 };
 
+#if defined(__AMX_BF16__)
+
+// Multiplies two packed blocks, and calls `finish(row, column, sums)` with each vector of the result.
+template <class Stored>
+[[gnu::noinline]] void multiply_blocks(auto left, Right right, int64_t rows, int64_t columns, int64_t terms,
+                                       auto finish) {
+  const int64_t words = words_in<Stored>(terms);
+  alignas(kLineBytes) float sums[kBlock][kBlock], turned[kBlock][kBlock / 2];
+  WordRows lefts{left.words, left.at(1, 0) - left.words};
+  if constexpr (std::is_same_v<decltype(left),
+                               ScoresAsLeft<true>>) {  // A matrix register takes a row's words side by side.
+    for (int64_t row = 0; row < rows; row += kSide) {
+      for (int64_t k = 0; k < words; k += kSide) {
+        Floats square[kSide];
+        for (int i = 0; i < kSide; ++i) square[i] = load(left.at(row, k + i));
+        transpose<float>(square);
+        for (int i = 0; i < kSide; ++i) store(turned[row + i] + k, square[i]);
+      }
+    }
+    lefts = {turned[0], kBlock / 2};
+  }
+  for (int64_t first = 0; first < columns; first += kBlock) {
+    const int64_t count = smaller(kBlock, columns - first);
+    for (int64_t row = 0; row < rows; row += kSquareSide) {
+      for (int64_t j = 0; j < count; j += kSquareSide) {
+        sum_square<false>(sums[row] + j, kBlock, {lefts.start + row * lefts.pitch, lefts.pitch},
+                          {right.words + first + j, right.pitch}, words, [] {});
+      }
+    }
+    for (int64_t row = 0; row < rows; ++row) {
+#pragma GCC unroll 4
+      for (int64_t j = 0; j < kBlock && j < count; j += kSide) finish(row, first + j, load(sums[row] + j));
+    }
+  }
+}
+
+#else
+
 // Multiplies two packed blocks, and calls `finish(row, column, sums)` with each vector of the result.
 // Few shapes of tile are compiled, so it may go on into the block's padding, where the sums mean nothing.
 template <class Stored>
-[[gnu::noinline]] void multiply_blocks(Left left, Right right, int64_t rows, int64_t columns, int64_t terms,
+[[gnu::noinline]] void multiply_blocks(auto left, Right right, int64_t rows, int64_t columns, int64_t terms,
                                        auto finish) {
   static_assert(kTileRows == 6 && kBlock % kTileRows == 4);
   for (int64_t column = 0; column < columns; column += kTileColumns<float>) {
     for (int64_t row = 0; row < rows; row += kTileRows) {
       const auto tile = [&]<int Rows, int Vectors>() __attribute__((always_inline)) {
         Floats sums[Rows][Vectors] = {};
+        const float* lefts[Rows];
+        for (int i = 0; i < Rows; ++i) lefts[i] = left.at(row + i, 0);
         sum_tile<Stored>(
-            sums, [&](int i, int64_t k) { return left.words + (row + i) * left.row_step + k * left.word_step; },
+            sums, [&](int i, int64_t k) { return lefts[i] + (left.at(0, k) - left.words); },
             [&](int64_t k) { return right.words + k * right.pitch + column; }, words_in<Stored>(terms));
 #pragma GCC unroll 32
         for (int i = 0; i < Rows * Vectors; ++i) {
@@ -72,10 +122,12 @@ template <class Stored>
   }
 }
 
+#endif
+
 // Returns the words whose terms are these vectors, each rounded as an operand of this type is.
 template <class Stored>
 Floats as_words(const Floats (&terms)[kTerms<Stored>]) {
-  if constexpr (std::is_same_v<Stored, BFloat16>) {
+  if constexpr (std::is_same_v<Stored, BFloat16> || std::is_same_v<Stored, GroupedBFloat16>) {
 #if defined(__AVX512BF16__)
     const auto halves = reinterpret_cast<Vector<uint16_t>>(_mm512_cvtne2ps_pbh(terms[1], terms[0]));
     return reinterpret_cast<Floats>([&]<size_t... Lane>(std::index_sequence<Lane...>) {
@@ -123,7 +175,7 @@ class Rows {
   // Each of these packs the rows into room for kBlock * padded(features) words.
   Left as_left(const auto* array, float* room) const {
     pack_left(array, rows(), columns(), room, padded(features_));
-    return {room, padded(features_), 1};
+    return {room, padded(features_)};
   }
   Right as_right(const auto* array, float* room) const {
     pack_right(array, rows(), columns(), room, padded(features_));
@@ -174,6 +226,7 @@ float greatest_magnitude(const void* array, int64_t head, int64_t heads, int64_t
   Vector<Bits> lanes{};
   Bits most = 0;
   for (int64_t position = 0; position < positions; ++position, row += heads * run) {
+    for (int64_t i = 0; i < run; i += kLineBytes / sizeof(Bits)) __builtin_prefetch(row + 8 * heads * run + i);
     for (int64_t i = 0; i < whole; i += kLanes<Bits>) lanes = greater(lanes, load(row + i) & kMagnitude);
     for (int64_t i = whole; i < run; ++i) most = greater(most, from_bytes<Bits>(row + i) & kMagnitude);
   }

@@ -41,10 +41,10 @@ class Buffers {
 ffi::Error attend(ffi::AnyBuffer q, ffi::AnyBuffer k, ffi::AnyBuffer v, ffi::RemainingArgs operands,
                   ffi::RemainingRets results, bool backward, float scale, float fill, float cap, bool adds_fill,
                   bool biases_fill, bool zeroes_empty_rows, bool rounds_weights, bool has_bias, bool has_mask,
-                  bool has_sink, int64_t range_count) {
+                  bool has_sink, int64_t range_count, bool grouped) {
   const size_t batch_rank = k.dimensions().size() - 3;
   Attention attention{};
-  attention.type = element_of(q.element_type()).value();
+  attention.type = element_of(q.element_type(), grouped && rounds_weights).value();
   attention.batch = {q.dimensions().begin(), batch_rank};
   attention.queries = q.dimensions()[batch_rank];
   attention.heads = q.dimensions()[batch_rank + 1];
@@ -103,6 +103,7 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutAttend, attend,
                                   .Attr<bool>("has_bias")
                                   .Attr<bool>("has_mask")
                                   .Attr<bool>("has_sink")
-                                  .Attr<int64_t>("ranges"));
+                                  .Attr<int64_t>("ranges")
+                                  .Attr<bool>("grouped"));
 
 }  // namespace meshcut

@@ -153,18 +153,8 @@ class Mask {
     if (bias_.data && attention_.biases_fill) add_bias(queries, keys, scores);
   }
 
-  // Chooses by the block that `apply` was last given, which must not have been wholly allowed.
-  Floats where_allowed(int64_t at, Floats value, Floats otherwise) const {
-    return load(flags_ + at) != 0 ? value : otherwise;
-  }
-
- private:
-  void add_bias(const QueryBlock& queries, const KeyBlock& keys, float* scores) {
-    transpose_block(bias_, queries.bias_rows, queries.count, keys, biases_);
-    for_each_vector(queries, keys, [&](int64_t at) { store(scores + at, load(scores + at) + load(biases_ + at)); });
-  }
-
-  void hide(const QueryBlock& queries, const KeyBlock& keys, float* scores) {
+  // Finds which pairs of a block are allowed. `apply` does so too, unless all are.
+  void flag(const QueryBlock& queries, const KeyBlock& keys) {
     if (mask_.data) {
       transpose_block(mask_, queries.mask_rows, queries.count, keys, flags_);
     } else {
@@ -180,6 +170,21 @@ class Mask {
         }
       }
     }
+  }
+
+  // Chooses by the block that was last flagged.
+  Floats where_allowed(int64_t at, Floats value, Floats otherwise) const {
+    return load(flags_ + at) != 0 ? value : otherwise;
+  }
+
+ private:
+  void add_bias(const QueryBlock& queries, const KeyBlock& keys, float* scores) {
+    transpose_block(bias_, queries.bias_rows, queries.count, keys, biases_);
+    for_each_vector(queries, keys, [&](int64_t at) { store(scores + at, load(scores + at) + load(biases_ + at)); });
+  }
+
+  void hide(const QueryBlock& queries, const KeyBlock& keys, float* scores) {
+    flag(queries, keys);
     for_each_vector(queries, keys, [&, fill = splat(attention_.fill), adds = attention_.adds_fill](int64_t at) {
       const Floats score = load(scores + at);
       store(scores + at, where_allowed(at, score, adds ? score + fill : fill));

@@ -24,10 +24,10 @@ Nest nest_of(Axes numbers) {
 }
 
 Contraction contraction_of(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::AnyBuffer out, Axes batch, Axes rows,
-                           Axes columns, Axes depth) {
+                           Axes columns, Axes depth, bool grouped) {
   return {
-      .operand_type = element_of(lhs.element_type()).value(),
-      .out_type = element_of(out.element_type()).value(),
+      .operand_type = element_of(lhs.element_type(), grouped).value(),
+      .out_type = element_of(out.element_type(), grouped).value(),
       .lhs = lhs.untyped_data(),
       .rhs = rhs.untyped_data(),
       .out = out.untyped_data(),
@@ -48,9 +48,9 @@ void advance(Pointer*& pointer, int64_t elements, ffi::AnyBuffer buffer) {
 // Runs one contraction. To accumulate, an extra operand shares its memory with the result. Tokens only order calls.
 ffi::Error contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, Start lhs_start, Start rhs_start, Start out_start,
                     ffi::RemainingArgs, Result /*stamp*/, Result out, Axes batch, Axes rows, Axes columns, Axes depth,
-                    bool accumulate) {
+                    bool accumulate, bool grouped) {
   if (*out_start.typed_data() < 0) return ffi::Error::Success();  // The sum is not wanted.
-  Contraction contraction = contraction_of(lhs, rhs, *out, batch, rows, columns, depth);
+  Contraction contraction = contraction_of(lhs, rhs, *out, batch, rows, columns, depth, grouped);
   advance(contraction.lhs, *lhs_start.typed_data(), lhs);
   advance(contraction.rhs, *rhs_start.typed_data(), rhs);
   advance(contraction.out, *out_start.typed_data(), *out);
@@ -76,9 +76,9 @@ ffi::Error transpose(ffi::AnyBuffer source, ffi::RemainingArgs, Result /*stamp*/
 // What no group covers is zero.
 ffi::Error ragged_contract(ffi::AnyBuffer lhs, ffi::AnyBuffer rhs, ffi::Buffer<ffi::S32> sizes, ffi::RemainingArgs,
                            Result /*stamp*/, Result out, Axes batch, Axes rows, Axes columns, Axes depth, Axes groups,
-                           bool ragged_depth) {
+                           bool ragged_depth, bool grouped) {
   std::memset(out->untyped_data(), 0, out->size_bytes());
-  Contraction contraction = contraction_of(lhs, rhs, *out, batch, rows, columns, depth);
+  Contraction contraction = contraction_of(lhs, rhs, *out, batch, rows, columns, depth, grouped);
   const Axis group = *nest_of(groups).axes;
   Nest& ragged = ragged_depth ? contraction.depth : contraction.rows;
   const int64_t limit = ragged.end;
@@ -101,11 +101,11 @@ ffi::Error unless_halted() {
   return is_halted() ? ffi::Error(ffi::ErrorCode::kCancelled, "the step was aborted") : ffi::Error::Success();
 }
 
-std::optional<Element> element_of(ffi::DataType type) {
+std::optional<Element> element_of(ffi::DataType type, bool grouped) {
   switch (type) {
     case ffi::F16: return Element::kF16;
     case ffi::U16:  // bf16 arrives as uint16, because XLA would widen it otherwise.
-      return Element::kBF16;
+      return grouped ? Element::kGroupedBF16 : Element::kBF16;
     case ffi::F32: return Element::kF32;
     case ffi::F64: return Element::kF64;
     case ffi::S8: return Element::kInt8;
@@ -129,7 +129,8 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutContract, contract,
                                   .Attr<Axes>("rows")
                                   .Attr<Axes>("columns")
                                   .Attr<Axes>("depth")
-                                  .Attr<bool>("accumulate"));
+                                  .Attr<bool>("accumulate")
+                                  .Attr<bool>("grouped"));
 
 XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutRaggedContract, ragged_contract,
                               ffi::Ffi::Bind()
@@ -144,7 +145,8 @@ XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutRaggedContract, ragged_contract,
                                   .Attr<Axes>("columns")
                                   .Attr<Axes>("depth")
                                   .Attr<Axes>("groups")
-                                  .Attr<bool>("ragged_depth"));
+                                  .Attr<bool>("ragged_depth")
+                                  .Attr<bool>("grouped"));
 
 XLA_FFI_DEFINE_HANDLER_SYMBOL(MeshcutTranspose, transpose,
                               ffi::Ffi::Bind()

@@ -16,7 +16,7 @@ XLA_FFI_DECLARE_HANDLER_SYMBOL(MeshcutFence);
 // Returns the outcome of a kernel whose tasks may have been cut short (spare_thread.h).
 xla::ffi::Error unless_halted();
 
-// Returns the kernels' name for one of XLA's types.
-std::optional<Element> element_of(xla::ffi::DataType type);
+// Returns the kernels' name for one of XLA's types. `grouped` chooses the order of bfloat16's sums (gemm.h).
+std::optional<Element> element_of(xla::ffi::DataType type, bool grouped);
 
 }  // namespace meshcut

@@ -15,9 +15,20 @@
 namespace meshcut {
 namespace {
 
-constexpr int64_t kRowBlock = 48;
+constexpr int64_t kRowBlock = kHasAmx ? kTileRows : 48;
 constexpr int64_t kRightBytes = 1 << 20, kLeftBytes = 208 << 10, kStateBytes = 112 << 10;
 static_assert(kRightBytes + kLeftBytes + kStateBytes == kThreadBytes);
+constexpr int64_t kMostLeftPlaces = 32;
+
+// The words from one packed row of the left operand to the next. The extra line keeps them in different cache sets.
+template <class Stored>
+constexpr int64_t kLeftPitch = words_in<Stored>(kDepthBlock) + kLineBytes / sizeof(Wide<Stored>);
+
+// Returns how many packed blocks of the left operand fit in some memory.
+template <class Stored>
+constexpr int64_t left_places_in(int64_t bytes) {
+  return smaller(kMostLeftPlaces, bytes / (kRowBlock * kLeftPitch<Stored> * sizeof(Wide<Stored>)));
+}
 
 constexpr int64_t length_of(const Nest& nest) { return nest.end - nest.begin; }
 constexpr bool has_one_run(const Contraction& contraction) { return length_of(contraction.depth) <= kDepthBlock; }
@@ -25,9 +36,9 @@ constexpr bool has_one_run(const Contraction& contraction) { return length_of(co
 // One block of the depth, for part of the result. Its tasks are tiles of that part, by batch, column and row.
 struct Pass {
   int64_t first_item, items, first_column, column_blocks, first_row, rows;
-  int64_t k;
+  int64_t k, row_block;
 
-  int64_t row_blocks() const { return blocks_in(rows, kRowBlock); }
+  int64_t row_blocks() const { return blocks_in(rows, row_block); }
   int64_t tasks() const { return items * column_blocks * row_blocks(); }
 };
 
@@ -36,17 +47,20 @@ template <class Stored, class Out>
 class Gemm {
   using T = Wide<Stored>;
   static constexpr bool kNarrowOut = !std::is_same_v<Out, T>;
+  static constexpr int64_t kWidth = kTileColumns<T>;
 
  public:
-  Gemm(const Contraction& contraction, const Pass& pass, int64_t column_block, char* packing, char* sums)
+  Gemm(const Contraction& contraction, const Pass& pass, int64_t column_block, char* left, char* right, char* sums)
       : contraction_(contraction),
         pass_(pass),
-        right_(reinterpret_cast<T*>(packing)),
-        left_(reinterpret_cast<T*>(packing + kRightBytes)),
+        right_(reinterpret_cast<T*>(right)),
+        left_(reinterpret_cast<T*>(left)),
         sums_(reinterpret_cast<T*>(sums)),
-        column_block_(column_block) {}
+        column_block_(column_block),
+        left_places_(left_places_in<Stored>(right - left)) {}
 
   void run(int64_t task, int64_t likely_next) {
+    const MatrixRegisters registers;
     const int64_t row_blocks = pass_.row_blocks(), right_block = task / row_blocks;
     const Corner corner{pass_.first_item + right_block / pass_.column_blocks,
                         pass_.first_column + right_block % pass_.column_blocks * column_block_, pass_.k};
@@ -61,19 +75,21 @@ class Gemm {
     lhs_rows_.fill(contraction_.rows, &Axis::lhs, row, rows);
     next_lhs_rows_.fill(contraction_.rows, &Axis::lhs, next_row, is_followed ? next_rows : 0);
     aim_at_rows(row, rows);
-    multiply_block(contraction_.accumulate || pass_.k > contraction_.depth.begin, packs_right);
+    next_row_ = next_row;
+    prepare_left(row);
+    packs_right ? pack_and_multiply_block() : multiply_block();
   }
 
  private:
-  // The position at which a block of the right operand begins.
+  // The position at which a block begins. For the left operand, `column` is its first row.
   struct Corner {
     int64_t item = -1, column = -1, k = -1;
     bool operator==(const Corner&) const = default;
   };
 
   std::pair<int64_t, int64_t> rows_of(int64_t task) const {
-    const int64_t before = task % pass_.row_blocks() * kRowBlock;
-    return {pass_.first_row + before, smaller(kRowBlock, pass_.rows - before)};
+    const int64_t before = task % pass_.row_blocks() * pass_.row_block;
+    return {pass_.first_row + before, smaller(pass_.row_block, pass_.rows - before)};
   }
 
   void aim_at(Corner corner) {
@@ -93,7 +109,7 @@ class Gemm {
       lhs_steps_ = lhs_depth_.stretch<T>(0, steps);
       rhs_steps_ = rhs_depth_.stretch<T>(0, steps);
       words_ = words_in<Stored>(steps);
-      lhs_has_words_ = sizeof(Stored) * steps == sizeof(T) * words_ && lhs_depth_.is_dense(0, steps);
+      lhs_has_words_ = !kHasAmx && sizeof(Stored) * steps == sizeof(T) * words_ && lhs_depth_.is_dense(0, steps);
     }
     corner_ = corner;
   }
@@ -121,79 +137,108 @@ class Gemm {
     }
   }
 
+  // Returns which of the places for blocks of the left operand takes these rows, and whether it holds them already.
+  std::pair<int64_t, bool> place_of_left(int64_t row) const {
+    const bool has_room = pass_.column_blocks > 1 && pass_.row_blocks() <= left_places_;
+    const int64_t place = has_room ? (row - pass_.first_row) / kRowBlock : 0;
+    return {place, packed_left_[place] == Corner{corner_.item, row, corner_.k}};
+  }
+
   // Packs rows of the left operand, unless they lie in memory as words and can be read in place.
-  void prepare_left(OffsetSpan rows) {
-    // The extra line keeps the rows in different cache sets.
-    constexpr int64_t pitch = words_in<Stored>(kDepthBlock) + kLineBytes / sizeof(T);
-    if (!lhs_has_words_) pack_left(lhs_, rows, lhs_steps_, left_, pitch);
+  void prepare_left(int64_t row) {
+    const OffsetSpan rows = lhs_rows_.stretch<T>(0, lhs_rows_.count);
+    const auto [place, is_packed] = place_of_left(row);
+    T* const left = left_ + place * kRowBlock * kLeftPitch<Stored>;
+    if (!lhs_has_words_ && !is_packed) {
+      pack_left(lhs_, rows, lhs_steps_, left, kLeftPitch<Stored>);
+      packed_left_[place] = {corner_.item, row, corner_.k};
+    }
     for (int64_t i = 0; i < rows.count; ++i) {
       const Stored* in_place = lhs_ + rows.at[i] + lhs_steps_.at[0];
-      starts_[i] = lhs_has_words_ ? reinterpret_cast<const T*>(in_place) : left_ + i * pitch;
+      starts_[i] = lhs_has_words_ ? reinterpret_cast<const T*>(in_place) : left + i * kLeftPitch<Stored>;
       if constexpr (kRightBias<Stored> != 0) excess_[i] = excess_of<Stored>(starts_[i], words_);
     }
   }
 
-  // The first block of rows packs each panel of the right operand just before it uses it.
-  void multiply_block(bool add, bool packs_right) {
-    constexpr int64_t width = kTileColumns<T>;
-    const OffsetSpan rows = lhs_rows_.stretch<T>(0, kRowBlock);
-    prepare_left(rows);
-    const int64_t tiles_in_panel = (rows.count + kTileRows - 1) / kTileRows;
-    for (int64_t column = 0; column < rhs_columns_.count; column += width) {
-      const int64_t panels_left = (rhs_columns_.count - column + width - 1) / width;
-      if (packs_right && panels_left > 1) {
-        prefetcher_.spread(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column + width, width), tiles_in_panel);
-      } else if (packs_right || column == 0) {
-        prefetcher_.spread(lhs_, next_lhs_rows_.stretch<T>(0, kRowBlock), lhs_steps_, tiles_in_panel * panels_left);
-      }
-      // A panel that no later rows will read is overwritten by the next, which keeps it in the cache.
-      T* panel = keeps_right_ ? right_ + column * words_ : right_;
-      if (packs_right) pack_right(rhs_, rhs_steps_, rhs_columns_.stretch<T>(column, width), panel, width);
-      multiply_panel(rows.count, column, panel, add);
+  void prefetch_next_rows(int64_t tiles) {
+    const auto [place, is_packed] = place_of_left(next_row_);
+    if (is_packed && next_lhs_rows_.count) {
+      constexpr int64_t words = kRowBlock * kLeftPitch<Stored>;
+      return prefetcher_.spread(left_ + place * words, words * sizeof(T), tiles);
+    }
+    prefetcher_.spread(lhs_, next_lhs_rows_.stretch<T>(0, next_lhs_rows_.count), lhs_steps_, tiles);
+  }
+
+  void multiply_block() {
+    const int64_t rows = lhs_rows_.count, columns = rhs_columns_.count;
+    prefetch_next_rows(blocks_in(rows, kTileRows) * blocks_in(columns, kWidth));
+    for (int64_t column = 0; column < columns; column += kWidth) {
+      for (int64_t row = 0; row < rows; row += kTileRows) multiply_at(row, column);
     }
   }
 
-  void multiply_panel(int64_t rows, int64_t column, const T* panel, bool add) {
-    const int64_t columns = smaller(kTileColumns<T>, rhs_columns_.count - column);
-    Tile<Stored> tile{};
-    tile.right = panel;
-    tile.steps = words_;
-    tile.columns = out_columns_.at + column;
-    tile.add = add;
-    tile.rounded_columns = narrow_columns_.at + column;
-    const bool rounds = kNarrowOut && pass_.k + kDepthBlock >= contraction_.depth.end;
-    for (int64_t row = 0; row < rows; row += kTileRows) {
-      const int64_t tile_rows = smaller(kTileRows, rows - row);
-      tile.left = starts_ + row;
-      tile.excess = excess_ + row;
-      tile.out = targets_ + row;
-      tile.rounded = rounds ? narrow_targets_ + row : nullptr;
-      tile.prefetcher = prefetcher_.take(tile.steps / 2);
-      if (column + columns <= dense_columns_) {
-        multiply_tile_of(tile_rows, columns, tile);
-      } else {
-        multiply_ragged_tile(tile_rows, columns, tile);
+  // Multiplies with each panel of the right operand while it fetches and packs the next. Where the columns are
+  // adjacent, each tile does so for a part of the depth, because a whole panel with a large stride would evict itself.
+  void pack_and_multiply_block() {
+    const int64_t rows = lhs_rows_.count, columns = rhs_columns_.count, tiles = blocks_in(rows, kTileRows);
+    const int64_t steps = rhs_steps_.count,
+                  part = blocks_in(steps, tiles * kLanes<T> * kTerms<Stored>) * kLanes<T> * kTerms<Stored>;
+    pack_right(rhs_, rhs_steps_, rhs_columns_.stretch<T>(0, kWidth), panel_at(0), kWidth);
+    for (int64_t column = 0; column < columns; column += kWidth) {
+      const OffsetSpan next = rhs_columns_.stretch<T>(column + kWidth, kWidth);
+      const bool in_parts = next.dense > 0;
+      if (next.count <= 0) prefetch_next_rows(tiles);
+      if (next.count > 0 && !in_parts) prefetcher_.spread(rhs_, rhs_steps_, next, tiles);
+      for (int64_t row = 0, k = 0; row < rows; row += kTileRows, k += part) {
+        const OffsetSpan depth{rhs_steps_.at + smaller(k, steps), smaller(part, steps - k), 0};
+        if (in_parts) prefetcher_.spread(rhs_, depth, next, 1);
+        multiply_at(row, column);
+        if (in_parts) pack_right(rhs_, depth, next, panel_at(column + kWidth) + k / kTerms<Stored> * kWidth, kWidth);
       }
+      if (next.count > 0 && !in_parts) pack_right(rhs_, rhs_steps_, next, panel_at(column + kWidth), kWidth);
     }
+  }
+
+  // A panel that no later rows will read is overwritten by the next but one, which keeps it in the cache.
+  T* panel_at(int64_t column) const { return right_ + (keeps_right_ ? column : column % (2 * kWidth)) * words_; }
+
+  void multiply_at(int64_t row, int64_t column) {
+    const int64_t rows = smaller(kTileRows, lhs_rows_.count - row),
+                  columns = smaller(kWidth, rhs_columns_.count - column);
+    const bool rounds = kNarrowOut && pass_.k + kDepthBlock >= contraction_.depth.end;
+    const Tile<Stored> tile{
+        .left = starts_ + row,
+        .right = panel_at(column),
+        .steps = words_,
+        .excess = excess_ + row,
+        .out = targets_ + row,
+        .columns = out_columns_.at + column,
+        .add = contraction_.accumulate || pass_.k > contraction_.depth.begin,
+        .rounded = rounds ? narrow_targets_ + row : nullptr,
+        .rounded_columns = narrow_columns_.at + column,
+        .prefetcher = prefetcher_.take(kHasAmx ? 2 * words_ : words_ / 4 * 2),
+    };
+    column + columns <= dense_columns_ ? multiply_tile_of(rows, columns, tile)
+                                       : multiply_ragged_tile(rows, columns, tile);
   }
 
   const Contraction& contraction_;
   const Pass& pass_;
   T *const right_, *const left_, *const sums_;
-  const int64_t column_block_;
+  const int64_t column_block_, left_places_;
 
-  Corner corner_;
+  Corner corner_, packed_left_[kMostLeftPlaces];
   bool keeps_right_ = false;
   const Stored *lhs_, *rhs_;
   Out* out_;
   Offsets lhs_rows_, next_lhs_rows_, lhs_depth_, rhs_depth_, rhs_columns_, out_rows_, out_columns_, narrow_columns_;
   OffsetSpan lhs_steps_, rhs_steps_;
   Prefetcher prefetcher_;
-  const T* starts_[kRowBlock];
-  T* targets_[kRowBlock];
-  Stored* narrow_targets_[kRowBlock];
-  T excess_[kRowBlock];
-  int64_t dense_columns_, words_;
+  const T* starts_[2 * kRowBlock];
+  T* targets_[2 * kRowBlock];
+  Stored* narrow_targets_[2 * kRowBlock];
+  T excess_[2 * kRowBlock];
+  int64_t dense_columns_, words_, next_row_;
   bool lhs_has_words_;
 };
 
@@ -207,6 +252,17 @@ int64_t choose_column_block(const Contraction& contraction, int64_t cache_bytes)
   return blocks_in(panels, blocks_in(panels, most)) * kTileColumns<T>;
 }
 
+// Returns how many rows to take past all the columns. If they stay packed meanwhile, the left operand is packed once,
+// and the right one once for each band. With a single band, the left one may be packed for each block of columns.
+template <class Stored>
+int64_t choose_band(const Contraction& contraction, int64_t column_blocks, int64_t left_places) {
+  const int64_t rows = length_of(contraction.rows), bands = blocks_in(rows, left_places * kRowBlock);
+  const bool is_read_in_place = !kHasAmx && sizeof(Stored) * kTerms<Stored> == sizeof(Wide<Stored>) &&
+                                contraction.depth.rank == 1 && contraction.depth.axes->lhs == 1;
+  const bool packs_less = (bands - 1) * length_of(contraction.columns) < (column_blocks - 1) * rows;
+  return packs_less && !is_read_in_place ? blocks_in(rows, bands * kRowBlock) * kRowBlock : rows;
+}
+
 template <class Stored, class Out>
 void multiply_in_passes(const Contraction& contraction, const Workspace& workspace) {
   using Thread = Gemm<Stored, Out>;
@@ -214,32 +270,42 @@ void multiply_in_passes(const Contraction& contraction, const Workspace& workspa
              &depth = contraction.depth;
   const int64_t column_block = choose_column_block<Stored>(contraction, workspace.cache_bytes);
   static_assert(sizeof(Thread) <= kStateBytes && std::is_trivially_destructible_v<Thread>);
+  const bool needs_sums = !std::is_same_v<Out, Wide<Stored>> && !has_one_run(contraction);
+  const int64_t right_bytes =
+      column_block * words_in<Stored>(smaller(kDepthBlock, length_of(depth))) * sizeof(Wide<Stored>);
   Pass pass;
-  const auto set_up = [&](char* own) {
-    return new (own + kRightBytes + kLeftBytes) Thread(contraction, pass, column_block, own, workspace.memory);
+  // Packed rows get what the right operand leaves of a thread's memory, and the caller's also get unused sums.
+  const int64_t left_bytes = kLeftBytes + kRightBytes - right_bytes, unused_bytes = needs_sums ? 0 : kSumsBytes;
+  const auto set_up = [&](char* own, int64_t bytes_before) {
+    return new (own + kRightBytes + kLeftBytes)
+        Thread(contraction, pass, column_block, own - bytes_before, own + left_bytes, workspace.memory);
   };
-  Thread* caller = set_up(workspace.memory + kSumsBytes);
-  Thread* spare = set_up(workspace.memory + kSumsBytes + kThreadBytes);
+  Thread* caller = set_up(workspace.memory + kSumsBytes, unused_bytes);
+  Thread* spare = set_up(workspace.memory + kSumsBytes + kThreadBytes, 0);
+  // Two blocks of rows are taken as one, so that the whole matmul hides the fetching of the right operand.
+  const bool has_few_rows = length_of(rows) <= 2 * kRowBlock && left_places_in<Stored>(kLeftBytes) >= 2;
+  const int64_t row_block = has_few_rows ? 2 * kRowBlock : kRowBlock;
   const auto run = [](void* thread, int64_t task, int64_t next) { static_cast<Thread*>(thread)->run(task, next); };
-  const auto sum_up = [&](Pass box) {
-    for (pass = box; pass.k < depth.end; pass.k += kDepthBlock) {
-      const int64_t block = smaller(kRowBlock, pass.rows) * smaller(column_block, length_of(columns));
-      run_tasks({pass.tasks(), block * smaller(kDepthBlock, depth.end - pass.k), run, caller, spare});
-    }
-  };
-  if (std::is_same_v<Out, Wide<Stored>> || has_one_run(contraction)) {
-    const int64_t column_blocks = blocks_in(length_of(columns), column_block);
-    sum_up({batch.begin, length_of(batch), columns.begin, column_blocks, rows.begin, length_of(rows), depth.begin});
-  } else {
-    // A 16-bit result is summed in f32, a band of rows at a time, and rounded once.
-    const int64_t band = kSumsBytes / sizeof(Wide<Stored>) / column_block;
-    for (int64_t item = batch.begin; item < batch.end; ++item) {
-      for (int64_t column = columns.begin; column < columns.end; column += column_block) {
-        for (int64_t row = rows.begin; row < rows.end; row += band) {
-          sum_up({item, 1, column, 1, row, smaller(band, rows.end - row), depth.begin});
-        }
+  const auto sum_up = [&](int64_t item, int64_t items, int64_t column, int64_t column_blocks, int64_t band) {
+    for (int64_t row = rows.begin; row < rows.end; row += band) {
+      pass = {item, items, column, column_blocks, row, smaller(band, rows.end - row), depth.begin, row_block};
+      for (; pass.k < depth.end; pass.k += kDepthBlock) {
+        const int64_t block = smaller(row_block, pass.rows) * smaller(column_block, length_of(columns));
+        run_tasks({pass.tasks(), block * smaller(kDepthBlock, depth.end - pass.k), run, caller, spare});
       }
     }
+  };
+  if (needs_sums) {  // A 16-bit result is summed in f32, a band of rows at a time, and rounded once.
+    for (int64_t item = batch.begin; item < batch.end; ++item) {
+      for (int64_t column = columns.begin; column < columns.end; column += column_block) {
+        sum_up(item, 1, column, 1, kSumsBytes / sizeof(Wide<Stored>) / column_block);
+      }
+    }
+  } else {
+    const int64_t column_blocks = blocks_in(length_of(columns), column_block);
+    const int64_t band =
+        choose_band<Stored>(contraction, column_blocks, left_places_in<Stored>(left_bytes + unused_bytes));
+    sum_up(batch.begin, length_of(batch), columns.begin, column_blocks, band);
   }
 }
 
@@ -274,6 +340,7 @@ void MESHCUT_GEMM(const Contraction& contraction, const Workspace& workspace) {
   switch (contraction.operand_type) {
     case Element::kF16: return multiply<Float16>(contraction, workspace);
     case Element::kBF16: return multiply<BFloat16>(contraction, workspace);
+    case Element::kGroupedBF16: return multiply<GroupedBFloat16>(contraction, workspace);
     case Element::kF32: return multiply<float>(contraction, workspace);
     case Element::kF64: return multiply<double>(contraction, workspace);
     case Element::kInt8: return multiply<int8_t>(contraction, workspace);

@@ -6,18 +6,22 @@
 // Every element is summed in one order, whatever the instruction set or cache size: the depth is cut into runs of
 // kDepthBlock, each run is a chain of fused multiply-adds from zero, and the runs are added in turn.
 // A run of bfloat16 takes its terms in the order 1, 0, 3, 2 and so on, as the processor's dot product does.
+//
+// Or it takes them in the grouped order, as AMX does: in each group of 32 terms, the even ones and the odd ones are
+// each a chain from zero, and the sum of the two chains is added to the run's. Every instruction set can follow both
+// orders.
 #pragma once
 
 #include <cstdint>
 
 namespace meshcut {
 
-inline constexpr int64_t kDepthBlock = 512;
+inline constexpr int64_t kDepthBlock = 512, kGroupTerms = 32;
 // The workspace holds the f32 sums of a 16-bit result, and the packed operands of each of the two threads.
 inline constexpr int64_t kSumsBytes = 1 << 20, kThreadBytes = 1344 << 10;
 inline constexpr int64_t kWorkspaceBytes = kSumsBytes + 2 * kThreadBytes;
 
-enum class Element { kF16, kBF16, kF32, kF64, kInt8, kInt32, kInt64 };
+enum class Element { kF16, kBF16, kGroupedBF16, kF32, kF64, kInt8, kInt32, kInt64 };
 
 // One loop, with its stride in each array. Strides are in elements, and are zero for an array that lacks the axis.
 struct Axis {
@@ -52,5 +56,6 @@ void gemm_avx2(const Contraction& contraction, const Workspace& workspace);
 void gemm_avx512(const Contraction& contraction, const Workspace& workspace);
 void gemm_avx512_vnni(const Contraction& contraction, const Workspace& workspace);  // Only for int8.
 void gemm_avx512_bf16(const Contraction& contraction, const Workspace& workspace);  // Only for bfloat16.
+void gemm_amx(const Contraction& contraction, const Workspace& workspace);          // Only for grouped bfloat16.
 
 }  // namespace meshcut

@@ -10,6 +10,8 @@
 #include <stdexcept>
 
 #if defined(__x86_64__)
+#include <sys/syscall.h>
+#include <unistd.h>
 #include <xmmintrin.h>
 #endif
 
@@ -51,7 +53,7 @@ struct Trial {
   int64_t multiply(Gemm gemm, Element type, int64_t terms, int which) {
     const Axis one{1, 0, 0, 0}, rows{kSide, kSide, 0, kSide}, columns{kSide, 0, kSide, 1}, depth{terms, 1, 1, 0};
     const auto nest = [](const Axis& axis) { return Nest{&axis, 1, 0, axis.size}; };
-    const Element out_type = type == Element::kBF16 ? Element::kF32 : Element::kInt32;
+    const Element out_type = type == Element::kInt8 ? Element::kInt32 : Element::kF32;
     const Workspace scratch = workspace_in(workspace);
     const int64_t start = now_ns();
     gemm({type, out_type, operands[0], operands[1], results[which], nest(one), nest(rows), nest(columns), nest(depth),
@@ -64,7 +66,7 @@ struct Trial {
   bool is_passed_by(const InstructionSet& dots) {
     int64_t plain_ns = INT64_MAX, dots_ns = INT64_MAX;
     for (int64_t repeat = 0; repeat < 2 * kRepeats; ++repeat) {
-      const int64_t terms = repeat < kRepeats ? repeat + 1 : kSide;
+      const int64_t terms = repeat < kRepeats ? repeat * repeat + 1 : kSide;
       const int64_t ns[] = {multiply(gemm_avx512, *dots.only, terms, 0), multiply(dots.gemm, *dots.only, terms, 1)};
       if (std::memcmp(results[0], results[1], sizeof results[0]) != 0) return false;
       if (terms == kSide) plain_ns = std::min(plain_ns, ns[0]), dots_ns = std::min(dots_ns, ns[1]);
@@ -84,6 +86,9 @@ bool passes_trial(const InstructionSet& dots) {
   return passes;
 }
 
+// Linux saves the matrix registers only for a process that has asked it to (ARCH_REQ_XCOMP_PERM, XFEATURE_XTILEDATA).
+bool may_use_amx() { return __builtin_cpu_supports("amx-bf16") && syscall(SYS_arch_prctl, 0x1023, 18) == 0; }
+
 #endif
 
 std::vector<InstructionSet> find_supported() {
@@ -99,6 +104,8 @@ std::vector<InstructionSet> find_supported() {
     const InstructionSet bf16{"avx512_bf16", gemm_avx512_bf16, attend_avx512_bf16, Element::kBF16};
     if (__builtin_cpu_supports("avx512vnni") && passes_trial(vnni)) sets.push_back(vnni);
     if (__builtin_cpu_supports("avx512bf16") && passes_trial(bf16)) sets.push_back(bf16);
+    const InstructionSet amx{"amx", gemm_amx, attend_amx, Element::kGroupedBF16};
+    if (__builtin_cpu_supports("avx512bf16") && may_use_amx() && passes_trial(amx)) sets.push_back(amx);
   }
 #endif
   return sets;
@@ -118,9 +125,7 @@ const InstructionSet& set_for(Element type) {
 
 }  // namespace
 
-void run(const Contraction& contraction) {
-  set_for(contraction.operand_type).gemm(contraction, BorrowedWorkspace());
-}
+void run(const Contraction& contraction) { set_for(contraction.operand_type).gemm(contraction, BorrowedWorkspace()); }
 
 void run(const Attention& attention) {
   set_for(attention.rounds_weights ? attention.type : Element::kF32).attend(attention, BorrowedWorkspace());

@@ -13,63 +13,103 @@ namespace {
 template <class Stored, class Out>
 class Lanewise {
   using T = Wide<Stored>;
-  static constexpr int64_t kColumnBlock = 8192 / sizeof(T);
+  static constexpr int64_t kColumnBlock = 8192 / sizeof(T), kTotals = 4 * kColumnBlock;
+  static constexpr int kMostVectors = 8;  // The sums that stay in registers.
+  // A longer sum of wide rows reads only a few rows at a time, since the processor prefetches only so many streams.
+  static constexpr int64_t kShortDepth = 64, kStreams = 8;
 
  public:
   explicit Lanewise(const Contraction& contraction)
-      : contraction_(contraction), rhs_step_(contraction.columns.axes[0].rhs) {}
+      : contraction_(contraction), is_dense_(contraction.columns.axes[0].rhs != 0) {}
 
   void run() {
     const Nest& batch = contraction_.batch;
-    for (int64_t item = batch.begin; item < batch.end; ++item) {
-      const auto* lhs = static_cast<const Stored*>(contraction_.lhs) + Offsets::offset_of(batch, &Axis::lhs, item);
-      const auto* rhs = static_cast<const Stored*>(contraction_.rhs) + Offsets::offset_of(batch, &Axis::rhs, item);
-      auto* out = static_cast<Out*>(contraction_.out) + Offsets::offset_of(batch, &Axis::out, item);
-      for (int64_t column = 0; column < contraction_.columns.end; column += kColumnBlock) {
-        const int64_t columns = smaller(kColumnBlock, contraction_.columns.end - column);
-        sum_columns(lhs + column, rhs + column * rhs_step_, out + column, columns);
+    for (int64_t column = 0; column < contraction_.columns.end; column += kColumnBlock) {
+      const int64_t columns = smaller(kColumnBlock, contraction_.columns.end - column);
+      const int64_t group = smaller(Offsets::kCapacity, kTotals / columns);
+      for (int64_t item = batch.begin; item < batch.end; item += group) {
+        lhs_items_.fill(batch, &Axis::lhs, item, smaller(group, batch.end - item));
+        rhs_items_.fill(batch, &Axis::rhs, item, lhs_items_.count);
+        out_items_.fill(batch, &Axis::out, item, lhs_items_.count);
+        sum_items(column, columns);
       }
     }
   }
 
  private:
-  void sum_columns(const Stored* lhs, const Stored* rhs, Out* out, int64_t columns) {
+  // All the items take each run of the depth in turn, since the taps of a kernel read nearly the same pixels.
+  void sum_items(int64_t column, int64_t columns) {
     const Nest& depth = contraction_.depth;
-    if (contraction_.accumulate) {
-      for (int64_t i = 0; i < columns; ++i) totals_[i] = widen(out[i]);
-    }
+    const auto* lhs = static_cast<const Stored*>(contraction_.lhs) + column;
+    const auto* rhs = static_cast<const Stored*>(contraction_.rhs) + (is_dense_ ? column : 0);
     for (int64_t k = depth.begin; k < depth.end; k += kDepthBlock) {
       if (k != filled_from_) {
         lhs_depth_.fill(depth, &Axis::lhs, k, smaller(kDepthBlock, depth.end - k));
         rhs_depth_.fill(depth, &Axis::rhs, k, lhs_depth_.count);
         filled_from_ = k;
       }
-      for (int64_t i = 0; i < columns; ++i) sums_[i] = 0;
-      for (int64_t i = 0; i < lhs_depth_.count; ++i) add_term(lhs + lhs_depth_.at[i], rhs + rhs_depth_.at[i], columns);
-      const bool add = contraction_.accumulate || k > depth.begin;
-      for (int64_t i = 0; i < columns; ++i) totals_[i] = add ? totals_[i] + sums_[i] : sums_[i];
+      const bool is_first = k == depth.begin, is_last = k + kDepthBlock >= depth.end;
+      for (int64_t item = 0; item < lhs_items_.count; ++item) {
+        Out* out = static_cast<Out*>(contraction_.out) + out_items_.at[item] + column;
+        T* totals = totals_ + item * columns;
+        const Operands operands{lhs + lhs_items_.at[item], rhs + rhs_items_.at[item], columns};
+        is_dense_ ? sum_run<true>(operands) : sum_run<false>(operands);
+        if (!is_first) {
+          for (int64_t i = 0; i < columns; ++i) sums_[i] = totals[i] + sums_[i];
+        } else if (contraction_.accumulate) {
+          for (int64_t i = 0; i < columns; ++i) sums_[i] = widen(out[i]) + sums_[i];
+        }
+        if (is_last) {
+          for (int64_t i = 0; i < columns; ++i) narrow(sums_[i], out[i]);
+        } else {
+          std::memcpy(totals, sums_, columns * sizeof(T));
+        }
+      }
     }
-    for (int64_t i = 0; i < columns; ++i) narrow(totals_[i], out[i]);
   }
 
-  void add_term(const Stored* lhs, const Stored* rhs, int64_t columns) {
-    const bool dense = rhs_step_ != 0;
-    const Vector<T> constant = splat(widen(*rhs));
-    int64_t i = 0;
-    for (; i + kLanes<T> <= columns; i += kLanes<T>) {
-      store(sums_ + i, multiply_add<T>(load(lhs + i), dense ? load(rhs + i) : constant, load(sums_ + i)));
+  struct Operands {
+    const Stored *lhs, *rhs;
+    int64_t columns;
+  };
+
+  template <bool Dense>
+  void sum_run(Operands operands) {
+    const int64_t count = lhs_depth_.count;
+    const int64_t together = count <= kShortDepth || operands.columns <= kMostVectors * kLanes<T> ? count : kStreams;
+    for (int64_t first = 0; first < count; first += together) {
+      add_terms<Dense, kMostVectors>(operands, 0, first, smaller(first + together, count));
     }
-    for (; i < columns; ++i) {
-      const Vector<T> factor = dense ? splat(widen(rhs[i])) : constant;
-      sums_[i] = multiply_add<T>(splat(widen(lhs[i])), factor, splat(sums_[i]))[0];
+  }
+
+  // Adds some terms to the sums from `column` on, with as many vectors at a time as fit, and then with fewer.
+  // With no vector, it takes one column at a time.
+  template <bool Dense, int Vectors>
+  void add_terms(Operands operands, int64_t column, int64_t first, int64_t last) {
+    constexpr int64_t width = Vectors ? Vectors * kLanes<T> : 1;
+    const auto read = [](const Stored* from) { return Vectors ? load(from) : splat(widen(*from)); };
+    for (; column + width <= operands.columns; column += width) {
+      Vector<T> sums[Vectors ? Vectors : 1] = {};
+      if (first) std::memcpy(sums, sums_ + column, width * sizeof(T));
+      for (int64_t term = first; term < last; ++term) {
+        const Stored* lhs = operands.lhs + lhs_depth_.at[term] + column;
+        const Stored* rhs = operands.rhs + rhs_depth_.at[term] + (Dense ? column : 0);
+#pragma GCC unroll 8
+        for (int i = 0; i < (Vectors ? Vectors : 1); ++i) {
+          const Vector<T> factor = Dense ? read(rhs + i * kLanes<T>) : splat(widen(*rhs));
+          sums[i] = multiply_add<T>(read(lhs + i * kLanes<T>), factor, sums[i]);
+        }
+      }
+      std::memcpy(sums_ + column, sums, width * sizeof(T));
     }
+    if constexpr (Vectors > 0) add_terms<Dense, Vectors / 2>(operands, column, first, last);
   }
 
   const Contraction& contraction_;
-  const int64_t rhs_step_;
+  const bool is_dense_;
   int64_t filled_from_ = -1;
-  Offsets lhs_depth_, rhs_depth_;
-  alignas(kLineBytes) T sums_[kColumnBlock], totals_[kColumnBlock];
+  Offsets lhs_items_, rhs_items_, out_items_, lhs_depth_, rhs_depth_;
+  alignas(kLineBytes) T sums_[kColumnBlock], totals_[kTotals];
 };
 
 }  // namespace

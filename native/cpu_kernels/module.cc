@@ -13,6 +13,7 @@
 #include "gemm.h"
 #include "instruction_sets.h"
 #include "ledger.h"
+#include "pooling.h"
 #include "sort.h"
 #include "spare_thread.h"
 #include "stacks.h"
@@ -60,6 +61,7 @@ NB_MODULE(_kernels, module) {
     handlers["meshcut_transpose"] = nb::capsule(reinterpret_cast<void*>(MeshcutTranspose));
     handlers["meshcut_sort"] = nb::capsule(reinterpret_cast<void*>(MeshcutSort));
     handlers["meshcut_threefry"] = nb::capsule(reinterpret_cast<void*>(MeshcutThreefry));
+    handlers["meshcut_unpool"] = nb::capsule(reinterpret_cast<void*>(MeshcutUnpool));
     handlers["meshcut_unstack"] = nb::capsule(reinterpret_cast<void*>(MeshcutUnstack));
     handlers["meshcut_fence"] = nb::capsule(reinterpret_cast<void*>(MeshcutFence));
     handlers["meshcut_store"] = handlers["meshcut_fence"];  // The same handler, but XLA may move and merge it.

@@ -75,14 +75,17 @@ void pack(const Stored* from, OffsetSpan rows, OffsetSpan columns, T* to, int64_
   for (int64_t column = columns.dense; column < columns.count; column += lanes) {
     const int64_t present = smaller(lanes, columns.count - column);
     const int64_t* starts = columns.at + column;
-    for (int64_t row = 0; row < rows.dense; row += lanes) {
-      Vector<T> square[lanes];
+    const auto copy_squares = [&](int64_t wanted) __attribute__((always_inline)) {
+      for (int64_t row = 0; row < rows.dense; row += lanes) {
+        Vector<T> square[lanes];
 #pragma GCC unroll 16
-      for (int i = 0; i < lanes; ++i) square[i] = i < present ? load(from + starts[i] + rows.at[row]) : Vector<T>{};
-      transpose<T>(square);
+        for (int i = 0; i < lanes; ++i) square[i] = i < wanted ? load(from + starts[i] + rows.at[row]) : Vector<T>{};
+        transpose<T>(square);
 #pragma GCC unroll 16
-      for (int i = 0; i < lanes; ++i) store(to + (row + i) * pitch + column, square[i]);
-    }
+        for (int i = 0; i < lanes; ++i) store(to + (row + i) * pitch + column, square[i]);
+      }
+    };
+    present == lanes ? copy_squares(lanes) : copy_squares(present);  // The first needs no test for each load.
     for (int64_t row = rows.dense; row < rows.count; ++row) {
       store(to + row * pitch + column, Vector<T>{});
       for (int i = 0; i < present; ++i) to[row * pitch + column + i] = widen(from[starts[i] + rows.at[row]]);
@@ -96,6 +99,12 @@ class Prefetcher {
   struct Share {
     const void* const* lines;
     int64_t count;
+
+    Share take(int64_t most) {
+      const Share taken{lines, smaller(most, count)};
+      *this = {lines + taken.count, count - taken.count};
+      return taken;
+    }
   };
 
   // Spreads a block's cache lines over the next few tiles.
@@ -108,21 +117,27 @@ class Prefetcher {
     for (int64_t i = 0; is_worthwhile && i < across.count; ++i) {
       for (int64_t j = 0; j < along.count; j += step) *to++ = from + across.at[i] + along.at[j];
     }
-    next_ = 0;
-    end_ = to - lines_;
-    share_ = (end_ + tiles - 1) / tiles;
+    share_out(to - lines_, tiles);
   }
 
-  Share take(int64_t most) {
-    const Share share{lines_ + next_, smaller(smaller(most, share_), end_ - next_)};
-    next_ += share.count;
-    return share;
+  void spread(const void* from, int64_t bytes, int64_t tiles) {
+    const int64_t count = smaller(bytes / kLineBytes, kCapacity);
+    for (int64_t i = 0; i < count; ++i) lines_[i] = static_cast<const char*>(from) + i * kLineBytes;
+    share_out(count, tiles);
   }
+
+  Share take(int64_t most) { return rest_.take(smaller(most, share_)); }
 
  private:
+  void share_out(int64_t count, int64_t tiles) {
+    rest_ = {lines_, count};
+    share_ = blocks_in(count, tiles);
+  }
+
   static constexpr int64_t kCapacity = 4096;
-  const void* lines_[kCapacity];
-  int64_t next_ = 0, end_ = 0, share_ = 0;
+  const void* lines_[kCapacity + 1];  // A tile may read one beyond its share.
+  Share rest_{};
+  int64_t share_ = 0;
 };
 
 }  // namespace

@@ -13,7 +13,8 @@ namespace {
 
 template <class Stored, class Out>
 class Thin {
-  static constexpr int kWidth = kLanes<float>, kMostRows = 16;
+  static constexpr bool kIsGrouped = std::is_same_v<Stored, GroupedBFloat16>;
+  static constexpr int kWidth = kLanes<float>, kMostRows = kIsGrouped ? 8 : 16;
   static constexpr int64_t kTaskBytes = 1 << 20, kAheadBytes = 8 << 10;
   static constexpr int kSwaps = std::is_same_v<Stored, BFloat16>;
 
@@ -22,7 +23,7 @@ class Thin {
     const int64_t steps = c.depth.end - c.depth.begin;
     const bool is_plain =
         c.depth.rank == 1 && c.depth.axes->rhs == 1 && c.columns.rank == 1 && c.columns.axes->out == 1;
-    const bool is_whole = steps % kWidth == 0 && c.columns.end - c.columns.begin >= kWidth;
+    const bool is_whole = steps % (kIsGrouped ? kGroupTerms : kWidth) == 0 && c.columns.end - c.columns.begin >= kWidth;
     return is_plain && is_whole && c.rows.end - c.rows.begin <= kMostRows && steps * kMostRows * 4 <= kSumsBytes;
   }
 
@@ -69,7 +70,7 @@ class Thin {
     const int64_t first = c_.columns.begin + task * task_columns_, end = smaller(first + task_columns_, c_.columns.end);
     for (int64_t wanted = first; wanted < end; wanted += kWidth) {
       const int64_t column = smaller(wanted, c_.columns.end - kWidth);  // The last vector overlaps the one before.
-      Vector<float> totals[Rows];
+      Vector<float> totals[Rows] = {};
       for (int64_t k = 0; k < steps_; k += kDepthBlock) {
         Vector<float> sums[Rows] = {};
         sum_run<Rows>(sums, column, k, smaller(k + kDepthBlock, steps_));
@@ -101,7 +102,7 @@ class Thin {
     const Stored* from = right_ + column * pitch;
     // Squares go across the next columns' memory, but those are fetched in the order in which they lie.
     const char* ahead = reinterpret_cast<const char*>(from + kWidth * pitch + k * kWidth) + kAheadBytes;
-    Vector<float> sums[Rows] = {};
+    Vector<float> sums[Rows] = {}, chains[2][Rows] = {};
     for (; k < end; k += kWidth) {
       Vector<float> square[kWidth];
 #pragma GCC unroll 16
@@ -113,8 +114,14 @@ class Thin {
           __builtin_prefetch(ahead + i * kWidth * sizeof(Stored), 0, 2);
 #pragma GCC unroll 16
         for (int row = 0; row < Rows; ++row) {
-          sums[row] =
-              multiply_add<float>(broadcast(left_ + (k + (i ^ kSwaps)) * Rows + row), square[i ^ kSwaps], sums[row]);
+          Vector<float>& sum = kIsGrouped ? chains[i % 2][row] : sums[row];
+          sum = multiply_add<float>(broadcast(left_ + (k + (i ^ kSwaps)) * Rows + row), square[i ^ kSwaps], sum);
+        }
+      }
+      if (kIsGrouped && (k + kWidth) % kGroupTerms == 0) {
+#pragma GCC unroll 16
+        for (int row = 0; row < Rows; ++row) {
+          sums[row] += std::exchange(chains[0][row], Vector<float>{}) + std::exchange(chains[1][row], Vector<float>{});
         }
       }
       ahead += kWidth * kWidth * sizeof(Stored);

@@ -17,6 +17,12 @@ constexpr int kTerms = 1;
 // Returns `sums` plus the products of two words' terms, in each lane.
 template <class Stored, class V = Vector<Wide<Stored>>>
 V add_products(V left, V right, V sums) {
+#if defined(__AVX2__)
+  if constexpr (std::is_same_v<Wide<Stored>, float>) {  // GCC would move sums among the registers, and then spill some.
+    asm("vfmadd231ps %2, %1, %0" : "+v"(sums) : "v"(left), "v"(right));
+    return sums;
+  }
+#endif
   return multiply_add<Wide<Stored>>(left, right, sums);
 }
 
@@ -28,6 +34,11 @@ template <>
 inline Vector<float> add_products<BFloat16>(Vector<float> left, Vector<float> right, Vector<float> sums) {
   return _mm512_dpbf16_ps(sums, from_bytes<__m512bh>(&left), from_bytes<__m512bh>(&right));
 }
+#endif
+
+#if defined(__AMX_BF16__)
+template <>
+constexpr int kTerms<GroupedBFloat16> = 2;
 #endif
 
 #if defined(__AVX512VNNI__)

@@ -121,7 +121,10 @@ NB_MODULE(_gloo, module) {
   module.def("port", [] { return port.load(); });
   module.def("set_hash_functions", meshcut::set_hash_functions);
   module.def("frame_connections", meshcut::frames::install);
-  module.def("cut", meshcut::frames::cut);
+  module.def("cut", [] {
+    meshcut::frames::cut();
+    meshcut::waits::cut();
+  });
   module.def("found_damage", meshcut::frames::found_damage);
   module.def("payload_bytes", meshcut::frames::payload_bytes);
   module.def("watch_waits", meshcut::waits::install);

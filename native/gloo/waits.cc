@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <stdexcept>
 
 #include "../common/clock.h"
 #include "../common/imports.h"
@@ -27,6 +28,7 @@ struct Sleeper {
 // Few threads sleep at once. A lock would not do, because a thread could block while it held it.
 std::array<Sleeper, 64> sleepers;
 int64_t wakeup_ns = 0;
+std::atomic<bool> is_cut = false;
 
 // Holds a place among the sleepers for the calling thread, if one is free.
 class Sleep {
@@ -57,6 +59,7 @@ int waking_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex, const ti
     const timespec due{due_ns / 1'000'000'000, due_ns % 1'000'000'000};
     const Sleep sleep(due_ns);
     const int error = pthread_cond_clockwait(condition, mutex, CLOCK_MONOTONIC, &due);
+    if (error == ETIMEDOUT && is_cut) throw std::runtime_error("the step was aborted while a message was arriving");
     return error == ETIMEDOUT ? 0 : error;
   }
 #endif
@@ -81,9 +84,12 @@ std::vector<int> threads_due_before(int64_t limit_ns) {
 
 void install(const char* library, int64_t wakeup_every_ns) {
   wakeup_ns = wakeup_every_ns;
+  is_cut = false;
   redirect_import(library, "pthread_cond_timedwait", reinterpret_cast<void*>(waking_timedwait));
   redirect_import(library, "epoll_wait", reinterpret_cast<void*>(watched_epoll_wait));
 }
+
+void cut() { is_cut = true; }
 
 std::vector<int> sleeping_threads() { return threads_due_before(INT64_MAX); }
 

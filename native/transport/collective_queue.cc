@@ -19,6 +19,8 @@ constexpr int64_t kOfferAfterNs = 50'000;
 // A worker with a core to itself polls this many times as long, since a virtual core that has halted is slow to wake.
 // Not where cores are crowded, though: Linux is slow to move a waiting thread unless another core goes idle.
 constexpr int64_t kOwnCoreSpins = 10;
+// A thread that has had the polling worker's core for this long has work to do, perhaps at a low priority.
+constexpr int64_t kWantedNs = 2'000'000;
 
 // XLA's threads flush subnormal numbers to zero. Sums must not depend on which thread makes them.
 #if defined(__x86_64__)
@@ -139,7 +141,8 @@ bool CollectiveQueue::wait(int interrupt_fd) {
   int64_t start_ns = waiting_since_ns_ = now_ns();
   bool spin = std::ranges::all_of(blockers_, [](Blocker blocker) { return blocker.channel->is_shared_memory(); });
   Cores* cores = options_.background ? nullptr : status_.cores;
-  const int64_t spin_ns = options_.spin_ns * (cores && !cores->are_crowded(start_ns) ? kOwnCoreSpins : 1);
+  int64_t spin_ns = spin ? options_.spin_ns * (cores && !cores->are_crowded(start_ns) ? kOwnCoreSpins : 1) : 0;
+  if (status_.cores) spin_ns = std::max(spin_ns, options_.stay_awake_ns);
   std::optional<Cores::Offer> offer;
   int peer = kNobody;
   bool moved = false;
@@ -147,8 +150,11 @@ bool CollectiveQueue::wait(int interrupt_fd) {
     waiting_for_ = peer = blockers_.front().channel->peer();
     const int64_t so_far_ns = now_ns() - start_ns;
     if (cores && !offer && (!spin || so_far_ns >= kOfferAfterNs)) offer.emplace(*cores);
-    if (spin && so_far_ns < spin_ns) {
+    if (so_far_ns < spin_ns && (!options_.is_awaited || *options_.is_awaited)) {
       sched_yield();
+      // Time that a virtual machine's host takes makes a yield long too, but is no delay to Linux.
+      const bool was_long = now_ns() - start_ns - so_far_ns > kWantedNs;
+      if (options_.stay_awake_ns && offer && was_long && offer->others_ran_ns() > kWantedNs) spin_ns = 0;
       moved = advance();
     } else {
       moved = sleep(interrupt_fd, interrupted) || advance();

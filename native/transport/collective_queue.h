@@ -20,6 +20,10 @@ struct QueueOptions {
   bool background;
   // How long the queue polls shared memory before it goes to sleep.
   int64_t spin_ns;
+  // How long it polls any channel, if the worker has a core to itself that no other thread wants.
+  int64_t stay_awake_ns = 0;
+  // The background queue has that core only while this is set, because the worker's own thread waits for the queue.
+  const std::atomic<bool>* is_awaited = nullptr;
 };
 
 // A snapshot of where a queue is: the collectives begun, the call site of the oldest, and the peer that it waits for.

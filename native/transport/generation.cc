@@ -41,10 +41,11 @@ Generation::Generation(GenerationOptions options, std::shared_ptr<const MessageP
     : options_(options),
       plans_(std::move(plans)),
       status_(std::move(status)),
-      foreground_({options.identity, options.rank, /*background=*/false, options.spin_ns}, std::move(foreground),
-                  abort_flag_, *status_),
-      background_({options.identity, options.rank, /*background=*/true, /*spin_ns=*/0}, std::move(background),
-                  abort_flag_, *status_) {}
+      foreground_({options.identity, options.rank, /*background=*/false, options.spin_ns, options.stay_awake_ns},
+                  std::move(foreground), abort_flag_, *status_),
+      background_(
+          {options.identity, options.rank, /*background=*/true, /*spin_ns=*/0, options.stay_awake_ns, &finishing_},
+          std::move(background), abort_flag_, *status_) {}
 
 Generation::~Generation() {
   abort({"aborted", "the transport was closed", std::nullopt});
@@ -99,6 +100,7 @@ bool Generation::finish(Buffers buffers) {
   } else {
     int64_t start_ns = now_ns();
     finishing_ = true;
+    if (options_.stay_awake_ns && !entry->done) eventfd_write(new_call_.fd(), 1);  // The runner may now poll.
     changed_.wait(lock, [&] { return entry->done || abort_flag_.raised(); });
     finishing_ = false;
     int64_t end_ns = now_ns();

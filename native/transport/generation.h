@@ -24,6 +24,7 @@ struct GenerationOptions {
   Identity identity;
   int rank;
   int64_t spin_ns;
+  int64_t stay_awake_ns = 0;
 };
 
 // Runs one worker's collectives. Destroying it aborts them and closes the connections.

@@ -124,8 +124,9 @@ void bind_status(nb::module_& module) {
 
 void bind_generation(nb::module_& module) {
   auto make = [](GenerationHandle* self, PlanTable& plan_table, StatusHandle& status, nb::list connections,
-                 uint64_t run, uint64_t plan, uint64_t generation, int rank, int64_t spin_ns, bool zero_copy) {
-    GenerationOptions options{{run, plan, generation}, rank, spin_ns};
+                 uint64_t run, uint64_t plan, uint64_t generation, int rank, int64_t spin_ns, int64_t stay_awake_ns,
+                 bool zero_copy) {
+    GenerationOptions options{{run, plan, generation}, rank, spin_ns, stay_awake_ns};
     new (self) GenerationHandle{
         std::make_shared<Generation>(options, plan_table.plans, to_channels(connections, false, rank, zero_copy),
                                      to_channels(connections, true, rank, zero_copy), status.status)};
@@ -141,7 +142,7 @@ void bind_generation(nb::module_& module) {
   };
   nb::class_<GenerationHandle>(module, "Generation")
       .def("__init__", make, "plans"_a, "status"_a, "connections"_a, "run"_a, "plan"_a, "generation"_a, "rank"_a,
-           "spin_ns"_a, "zero_copy"_a)
+           "spin_ns"_a, "stay_awake_ns"_a, "zero_copy"_a)
       .def("abort", abort, "kind"_a, "reason"_a, "suspect"_a.none(), nb::call_guard<nb::gil_scoped_release>())
       .def("next_invocation", [](GenerationHandle& self) { self.generation->next_invocation(); })
       .def("transfer", transfer)

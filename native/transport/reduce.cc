@@ -103,6 +103,9 @@ constexpr auto kXor = [](uint8_t a, uint8_t b) { return uint8_t(a ^ b); };
 
 // Reduces the terms in tiles that stay in the first-level cache, so that memory sees each term and the result once.
 template <typename Format, auto op>
+#if defined(__x86_64__) && defined(__GLIBC__) && !defined(__SANITIZE_THREAD__)  // It would choose too early for that.
+[[gnu::target_clones("avx2", "default")]]
+#endif
 void reduce(std::byte* out, std::span<const std::byte* const> terms, size_t bytes) {
   using Stored = typename Format::Stored;
   constexpr size_t kTile = 1024 / sizeof(Stored);

@@ -10,6 +10,7 @@ except ModuleNotFoundError as error:
 from meshcut.frontend.torch.batches.delivery import deliver
 from meshcut.frontend.torch.job import job
 from meshcut.frontend.torch.symbolic.registry import translation
+from meshcut.frontend.torch.tracing.generation import generate
 from meshcut.frontend.torch.trainer.steps import from_trainer
 
-__all__ = ["deliver", "from_trainer", "job", "translation"]
+__all__ = ["deliver", "from_trainer", "generate", "job", "translation"]

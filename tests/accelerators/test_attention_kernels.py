@@ -35,7 +35,7 @@ def compiled(softmax_type, spec, length=1024, features=128, values=128, **change
 
 def assert_calls(result, kernel):
     targets = " ".join(result.bundle.functions["call"].call_targets)
-    assert ("cudnn" in targets, "mosaic" in targets) == (kernel == "cudnn", kernel == "exact")
+    assert ("cudnn" in targets, "mosaic" in targets) == (kernel == "cudnn", kernel in ("flash", "exact"))
     assert result.bundle.numerics.get("gpu kernels", "loop") == kernel
     assert all(kernel in line.lower().split(",")[0] for line in attention_kernels(result.main))
 
@@ -50,10 +50,24 @@ def test_the_kernel_follows_the_codes_softmax_and_its_trials_compile(softmax_typ
     assert compile_module(backward.code.decode(), TARGETS["h100"], 1).device_bytes
 
 
-def test_split_queries_of_any_length_and_latent_heads_get_the_exact_kernel_even_with_64_bit_types():
+def test_split_queries_of_any_length_and_latent_heads_get_our_kernel_even_with_64_bit_types():
     with jax.enable_x64():
-        assert_calls(compiled(jnp.bfloat16, P(None, "x"), length=16001, features=192), "exact")
+        assert_calls(compiled(jnp.bfloat16, P(None, "x"), length=16001, features=192), "flash")
+
+
+def test_a_bias_and_an_array_for_a_mask_get_our_kernel_and_its_trial_compiles():
+    def attend(q, k, v, bias, mask):
+        return jax.nn.dot_product_attention(q, k, v, bias, mask)
+
+    def gradients(*arrays):
+        return jax.grad(lambda *qkv: attend(*qkv, *arrays[3:]).sum(), (0, 1, 2))(*arrays[:3])
+
+    shapes = [*[((2, 1000, 4, 64), jnp.bfloat16)] * 3, ((1, 4, 1, 1000), jnp.float32), ((2, 1, 1000, 1000), bool)]
+    options = Options(target=TARGETS["h100"], cache=False)
+    result = compile_function(gradients, [jax.ShapeDtypeStruct(*each) for each in shapes], {"x": 1}, options=options)
+    assert_calls(result, "exact")
+    assert compile_module(result.bundle.trials[-1].code.decode(), TARGETS["h100"], 1).device_bytes
 
 
 def test_a_plan_leaves_out_the_kernels_that_have_failed():
-    assert_calls(compiled(jnp.bfloat16, P("x"), failed_kernels=("cudnn", "exact")), "loop")
+    assert_calls(compiled(jnp.bfloat16, P("x"), failed_kernels=("cudnn", "flash", "exact")), "loop")

@@ -1,7 +1,6 @@
 """What XLA makes of a few layers of the jobs in benchmarks/large, for H100s."""
 
 import re
-from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -9,9 +8,10 @@ import pytest
 import meshcut
 from meshcut.backends.accelerator import compiler
 from meshcut.backends.executable import WAITING
-from meshcut.compiler import Options, compile_job
+from meshcut.backends.xla_options import as_numerics
 from meshcut.hardware.catalogue import TARGETS
 from meshcut.job import JobSpec, load_job
+from tests.support.buffers import overwritten_too_early
 
 pytest.importorskip("jax_cuda12_plugin")
 
@@ -57,19 +57,22 @@ def test_a_compiler_that_passes_its_deadline_ends_the_planning(monkeypatch):
         plan_of("dense-8b", 1, layers=2, vocab=512, batch=16)
 
 
-def test_a_plan_that_waits_takes_the_deadlines_that_replay_fastest_and_keeps_them(monkeypatch):
-    compile_module, steps = compiler.compile_module, []
+@pytest.mark.parametrize(("name", "batch"), [("dense-8b", 32), ("dropless-30b", 64)])
+def test_our_order_waits_less_than_xlas_and_overwrites_nothing_that_is_still_read(name, batch, tmp_path):
+    plan = plan_of(name, 1, layers=4, vocab=1024, batch=batch, length=4096)
+    module, dump = plan.compiled.bundle.functions["step"].code.decode(), as_numerics({"xla_dump_to": str(tmp_path)})
+    ours = compiler.compile_module(module, TARGETS["h100"], 16, True, numerics=dump)
+    theirs = compiler.compile_module(module.replace("meshcut_target", "unmarked"), TARGETS["h100"], 16)
+    waits = [sum(seconds for kind, seconds in each.replayed.items() if WAITING in kind) for each in (ours, theirs)]
+    assert waits[0] < 0.8 * waits[1]
+    assert ours.device_bytes < 1.15 * theirs.device_bytes
+    assert overwritten_too_early(tmp_path) == []
+    (thunks,) = tmp_path.glob("*.thunk_sequence.txt")
+    assert len(set(re.findall(r"communication_stream\[\d+\]", thunks.read_text()))) == 1
+    assert '"is_sync":true' not in ours.hlo, "Two collectives could then run at once."
 
-    def with_the_second_step_fastest(module, *args, **named):
-        steps.extend([module] * ("dot_general" in module and module not in steps))
-        replayed = {f"{WAITING} collectives": 10 if module in steps[1:2] else 20}
-        return compile_module(module, *args, **named)._replace(replayed=replayed)
 
-    monkeypatch.setattr(compiler, "compile_module", with_the_second_step_fastest)
-    settings = {"name": "dense-8b", "layers": "8", "vocab": "1024", "batch": "32", "length": "4096"}
-    job = load_job(JobSpec(str(JOBS), settings), {"data": 4, "model": 8})
-    first = compile_job(job, options := Options(70 * 10**9, TARGETS["h100"], microbatches=1, stages=1, cache=False))
-    assert len(steps) == 3 and first.bundle.predicted_step_s == 10
-    resumed = compile_job(job, replace(options, replay=first.plan_file))
-    assert resumed.bundle.functions["step"].code == steps[1].encode()
-    assert (resumed.bundle.plan_hash, resumed.bundle.numerics) == (first.bundle.plan_hash, first.bundle.numerics)
+def test_a_large_state_is_still_overwritten_in_place():
+    plan = plan_of("dense-70b", 1, layers=16, vocab=1024, batch=16, length=1024)
+    module = plan.compiled.bundle.functions["step"].code.decode()
+    assert "input_output_alias=" in compiler.compile_module(module, TARGETS["h100"], 16, True).hlo

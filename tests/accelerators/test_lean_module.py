@@ -31,3 +31,17 @@ def test_a_large_weight_or_gradient_is_read_once_at_each_end_of_its_collective(m
     assert (read.count(weight), read.count(gradient)) == (12, 12)
     assert weight not in written and gradient not in written
     assert len(plan.compiled.bundle.functions["step"].groups) <= 5
+
+
+def test_a_stage_adds_each_microbatchs_gradient_in_place(monkeypatch):
+    import decoder
+
+    config = dataclasses.replace(decoder.SIZES["full"], layers=4, vocab=1024, batch=8, length=256)
+    monkeypatch.setitem(decoder.SIZES, "full", config)
+    plan = meshcut.plan(decoder.build("full", {"data": 2, "model": 1}), target="h100", stages=2, microbatches=4)
+    computations = hlo_traffic.parse(compiler.compile_module(plan.stablehlo(), TARGETS["h100"], 2, True).hlo)
+    loops = [each.callees("body")[0] for body in computations.values() for each in body if each.opcode == "while"]
+    kernels = [each for name in loops for each in computations[name] if each.opcode in ("fusion", "copy")]
+    written, size = [array for kernel in kernels for array in kernel.arrays()], config.width * config.hidden
+    assert (2 * size, 8 * size) in written, "A stage has a stack of two rows for each matrix."
+    assert (size, 4 * size) not in written

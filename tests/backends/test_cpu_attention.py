@@ -85,7 +85,11 @@ def assert_right(instruction_sets, arrays, extras=(), **options):
         np.testing.assert_allclose(got[finite], want[finite], rtol=0, atol=tolerance)
 
 
-@pytest.mark.parametrize(("dtype", "rounds"), [*((each, False) for each in TOLERANCES), ("bfloat16", True)])
+@pytest.mark.parametrize(
+    ("dtype", "rounds", "either_order"),
+    [*((each, False, "grouped") for each in TOLERANCES), *(("bfloat16", True, order) for order in one_device.ORDERS)],
+    indirect=["either_order"],
+)
 @pytest.mark.parametrize(
     "sizes",
     [
@@ -98,7 +102,7 @@ def assert_right(instruction_sets, arrays, extras=(), **options):
     ],
     ids=str,
 )
-def test_causal_attention_of_any_size(dtype, rounds, sizes, instruction_sets):
+def test_causal_attention_of_any_size(dtype, rounds, either_order, sizes, instruction_sets):
     queries, keys = sizes[1:3]
     extras = band(queries, keys, -queries, max(keys - queries, 0))
     assert_right(instruction_sets, operands(dtype, *sizes), extras, ranges=1, rounds_weights=rounds)
@@ -121,6 +125,7 @@ def test_16_bit_gradients_survive_a_sink_and_offsets(code, dtype, length):
 
 @pytest.mark.parametrize("cap", [0.0, 0.7, 1e5])
 @pytest.mark.parametrize(("dtype", "rounds"), [("float32", False), ("bfloat16", True)])
+@pytest.mark.usefixtures("either_order")
 def test_a_cap_and_sinks_beside_rows_that_see_no_key(cap, dtype, rounds, instruction_sets):
     sinks = np.float32([2, -1, 300, -300, 0, -np.inf]).reshape(2, 3, 1, 1)
     options = {"ranges": 1, "cap": cap, "has_sink": True, "rounds_weights": rounds, "fill": LOWEST}

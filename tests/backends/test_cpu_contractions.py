@@ -97,12 +97,14 @@ def test_einsums_in_any_order(dtype, instruction_sets):
 
 
 @pytest.mark.parametrize(("dtype", "out_dtype"), [("bfloat16", "float32"), ("int8", "int32"), ("bool", None)])
+@pytest.mark.usefixtures("either_order")
 def test_einsums_that_change_type(dtype, out_dtype, instruction_sets):
     rng = random.Random(dtype)
     assert_all_match([random_einsum(rng, jnp.dtype(dtype), out_dtype) for _ in range(15)], instruction_sets)
 
 
 @pytest.mark.parametrize("dtype", [jnp.float32, jnp.bfloat16])
+@pytest.mark.usefixtures("either_order")
 def test_products_larger_than_every_block(dtype, instruction_sets):
     rng = random.Random(0)
     specs = {"ik,kj->ij": [(700, 1100), (1100, 1300)], "ki,jk->ij": [(1030, 1203), (1111, 1030)]}
@@ -119,11 +121,13 @@ def test_empty_products(instruction_sets):
 
 
 @pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+@pytest.mark.usefixtures("either_order")
 def test_convolutions_of_every_kind(dtype, instruction_sets):
     rng = random.Random(dtype)
     assert_all_match([random_convolution(rng, jnp.dtype(dtype)) for _ in range(60)], instruction_sets)
 
 
+@pytest.mark.usefixtures("either_order")
 def test_every_instruction_set_gives_the_same_bits(instruction_sets):
     rng = np.random.default_rng(0)
     arrays = [rng.normal(size=shape).astype(np.float32) for shape in ((101, 1500), (1500, 777))]
@@ -134,6 +138,7 @@ def test_every_instruction_set_gives_the_same_bits(instruction_sets):
 
 @pytest.mark.parametrize("spec", ["ik,kj->ij", "ki,kj->ij", "ik,jk->ij", "ki,jk->ij"])
 @pytest.mark.parametrize("depth", [3, 64, 1041])
+@pytest.mark.usefixtures("either_order")
 def test_bfloat16_dot_products_round_underflow_and_overflow_as_multiply_adds_do(spec, depth, instruction_sets):
     rng, arrays = np.random.default_rng(0), []
     for names in spec[:5].split(","):
@@ -147,6 +152,7 @@ def test_bfloat16_dot_products_round_underflow_and_overflow_as_multiply_adds_do(
 
 
 @pytest.mark.parametrize("dtype", [jnp.float32, jnp.bfloat16, jnp.float16])
+@pytest.mark.usefixtures("either_order")
 def test_a_few_rows_get_the_bits_that_they_have_among_many(dtype, instruction_sets):
     rng, counts = np.random.default_rng(0), (2, 3, 7, 16, 40)
     rows, weights, start = (rng.normal(size=shape) for shape in ((2, 40, 1072), (2, 531, 1072), (2, 40, 531)))
@@ -238,3 +244,17 @@ def test_every_instruction_set_gives_the_same_nan(dtype, instruction_sets):
         executable = one_device.compile_local(lambda a, b: [a @ b, a[0] @ b, a @ b[:, 0]], arrays)
         results = {b"".join(r.tobytes() for r in one_device.run(executable, arrays)) for _ in instruction_sets()}
     assert len(results) == 1
+
+
+def test_one_row_goes_to_the_kernel_except_in_a_run_of_the_first_revision():
+    rng = np.random.default_rng(0)
+    rows, weights = (rng.normal(size=shape).astype(np.float32) for shape in ((20, 576), (200, 576)))
+
+    def products(rows, weights):
+        return [rows[:1] @ weights.T, rows @ weights.T]
+
+    one, many = one_device.run(one_device.compile_local(products, [rows, weights]), [rows, weights])
+    np.testing.assert_array_equal(one, many[:1])
+    earlier = {key: value for key, value in determinism.detect().items() if key != "revision"}
+    executable = one_device.compile_local(lambda *arrays: products(*arrays)[:1], [rows, weights], pinned=earlier)
+    assert "meshcut_contract" not in executable.call_targets

@@ -10,6 +10,7 @@ import math
 import jax
 import jax.numpy as jnp
 import numpy as np
+import pytest
 from jax import lax
 
 from meshcut.backends.kernels_version import KERNELS_VERSION
@@ -17,8 +18,8 @@ from meshcut.backends.native import attention, determinism
 from meshcut.rules.attention.operation import Form
 from tests.support import one_device
 
-OWN_KERNELS = {"8": "fc0302080c98e898"}
-"""By the kernels' version. These bits depend neither on the processor nor on jaxlib."""
+OWN_KERNELS = {("8", "chained"): "fc0302080c98e898", ("8", "grouped"): "0789f0e31b8c8fd7"}
+"""By the kernels' version and the order of bfloat16's sums. They depend neither on the processor nor on jaxlib."""
 XLA_KERNELS = {("8", "0.10.2"): "d086bee0645a60cb", ("8", "0.12.2"): "53d017d86d889684"}
 """By the kernels' version and jaxlib's, with AVX2. These also depend on XLA honouring Meshcut's flags."""
 
@@ -46,15 +47,16 @@ def xla_kernels(a, b, image):
     return [a.sum(), a.sum(1), jnp.exp(a), jnp.tanh(b), lax.rsqrt(a + 2), jax.nn.softmax(a), a * a + a / 3]
 
 
-def digest_of(function):
+def digest_of(function, order="chained"):
     arguments = [scrambled(37, 3000), scrambled(3000, 45), scrambled(4, 5, 20, 20)]
-    executable = one_device.compile_local(function, arguments, pinned=determinism.detect() | {"isa": "avx2"})
+    executable = one_device.compile_local(function, arguments, pinned=one_device.summing(order) | {"isa": "avx2"})
     results = one_device.run(executable, arguments)
     return hashlib.sha256(b"".join(result.tobytes() for result in results)).hexdigest()[:16]
 
 
-def test_the_bits_of_meshcuts_own_kernels_are_those_of_their_version():
-    assert digest_of(own_kernels) == OWN_KERNELS[KERNELS_VERSION]
+@pytest.mark.parametrize("order", one_device.ORDERS)
+def test_the_bits_of_meshcuts_own_kernels_are_those_of_their_version(order):
+    assert digest_of(own_kernels, order) == OWN_KERNELS[KERNELS_VERSION, order]
 
 
 def test_the_bits_of_xlas_kernels_are_those_of_their_version():

@@ -20,7 +20,7 @@ def lowered(function, *arrays) -> str:
     return one_device.lowered_text(one_device.device_function(function, arrays))
 
 
-@pytest.mark.parametrize("shape", [(70, 33, 20), (3, 5003, 2), (2, 1, 10_007), (1100, 1, 40), (4, 0, 50)])
+@pytest.mark.parametrize("shape", [(70, 33, 20), (40, 32, 16), (3, 5003, 2), (2, 1, 10_007), (1100, 1, 40), (4, 0, 50)])
 @pytest.mark.parametrize("dtype", ["float32", "complex64", "int32"])
 def test_reductions_over_any_dimensions(shape, dtype):
     x = np.random.default_rng(0).integers(-5, 6, shape).astype(dtype)
@@ -146,6 +146,36 @@ def test_a_scan_neither_copies_its_weights_nor_fills_its_results_first(reverse):
         np.testing.assert_array_equal(got, want)
 
 
+@pytest.mark.parametrize(("dtype", "reverse"), [("float32", False), ("bfloat16", True), ("int32", False)])
+def test_a_matmul_writes_its_row_of_a_scans_result_in_place(dtype, reverse):
+    def body(h, w):
+        product, turned = h @ w, (h @ w.T).T
+        beyond = lax.dynamic_slice(product, (w[0, 0].astype(int) + 5000, 0), (1, 40))
+        return (product + beyond) % 2, (product, turned, product)
+
+    def function(x, weights):
+        return jax.tree.leaves(lax.scan(body, x, weights, reverse=reverse))
+
+    rng = np.random.default_rng(0)
+    arrays = [rng.integers(0, 2, shape).astype(jnp.dtype(dtype)) for shape in ((2000, 40), (5, 40, 40))]
+    text = lowered(function, *arrays)
+    assert text.count("dynamic_update_slice") <= 1 and "meshcut_fence" in text
+    with jax.disable_jit():
+        expected = function(*arrays)
+    for got, want in zip(run(function, *arrays), expected, strict=True):
+        np.testing.assert_array_equal(got, want)
+
+
+def test_transposes_that_cancel_copy_nothing():
+    x = np.arange(8 * 96 * 128, dtype=np.float32).reshape(8, 96, 128)
+
+    def function(x):
+        return [x.transpose(2, 0, 1).reshape(128, 8, 1, 96).transpose(1, 2, 3, 0) + 1]
+
+    assert "meshcut_transpose" not in lowered(function, x)
+    np.testing.assert_array_equal(run(function, x)[0], function(x)[0])
+
+
 @pytest.mark.parametrize(("trips", "row"), [(4, lambda i: i), (5, lambda i: i + 1), (5, lambda i: i - i)])
 def test_a_stack_that_is_only_partly_overwritten_keeps_its_fill(trips, row):
     def function(x):
@@ -251,3 +281,112 @@ def test_padded_parts_are_joined_only_if_they_complete_each_other(first, second,
     assert ("concatenate" in one_device.lowered_text(one_device.device_function(function, arguments))) == is_joined
     results = one_device.run(one_device.compile_local(function, arguments), arguments)
     np.testing.assert_array_equal(results, function(*arguments))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16", "float16", "int32"])
+@pytest.mark.parametrize("order", ["NCHW", "NHWC", "CHWN"])
+@pytest.mark.parametrize(("stride", "dilation", "channels"), [(1, 1, 16), (2, 1, 43), (3, 2, 150)])
+def test_running_along_channels_changes_no_bit(dtype, order, stride, dilation, channels, monkeypatch):
+    sizes = {"N": 5, "C": channels, "H": 11, "W": 13}
+    rng, numbers = np.random.default_rng(0), (order, "OIHW", "NCHW")
+    shapes = [sizes[letter] for letter in order], (channels, 1, 3, 2)
+    image, kernel = (np.asarray(4 * rng.standard_normal(shape)).astype(jnp.dtype(dtype)) for shape in shapes)
+
+    def convolve(image, kernel):
+        return lax.conv_general_dilated(image, kernel, [stride] * 2, "SAME", None, [dilation] * 2, numbers, channels)
+
+    def with_gradients(image, kernel):
+        result, pull_back = jax.vjp(convolve, image, kernel)
+        return [result.transpose(0, 2, 3, 1), *(pull_back(result) if dtype != "int32" else ())]
+
+    moved = lowered(with_gradients, image, kernel)
+    got = [each.copy() for each in run(with_gradients, image, kernel)]
+    monkeypatch.setattr("meshcut.backends.native.hlo.convolution.MIN_CHANNELS", 1 << 20)
+    for one, other in zip(got, run(with_gradients, image, kernel), strict=True):
+        if dtype == "bfloat16":
+            np.testing.assert_allclose(np.float32(one), np.float32(other), atol=0.02 * float(abs(other).max()))
+        else:
+            assert one.tobytes() == other.tobytes()
+    assert moved != lowered(with_gradients, image, kernel) or order != "NCHW" or dtype == "bfloat16"
+
+
+def test_a_row_that_is_cut_into_gates_is_stored():
+    def cell(state, row):
+        gate, candidate = jnp.split(row + 1, 2, -1)
+        return state * gate + candidate, None
+
+    rows = np.ones((3, 8, 256), np.float32)
+    assert "meshcut_store" in lowered(lambda rows: [lax.scan(cell, rows[0, :, :128], rows)[0]], rows)
+    assert "meshcut_store" not in lowered(lambda rows: [lax.scan(lambda x, y: (x * y, None), rows[0], rows)[0]], rows)
+
+
+def test_the_code_of_an_unrolled_recurrence_grows_with_its_length_and_no_faster():
+    def kernels_size(length):
+        def unrolled(x):
+            carry, results = x, []
+            for step in range(length):
+                carry = carry * x + step
+                results += [carry * 2, carry - x]
+            return results
+
+        return len(one_device.compile_local(unrolled, [np.ones(4096, np.float32)]).code)
+
+    assert kernels_size(96) < 2.5 * kernels_size(48)
+
+
+WRITES = {  # Each takes a table and two rows, and says whether the worker can tell that it stays free of NaNs.
+    "passed on": (lambda table, rows: table, True),
+    "set": (lambda table, rows: table.at[np.array([3, 9])].set(rows), True),
+    "added": (lambda table, rows: table.at[np.array([1, 1])].add(rows), True),
+    "sliced in": (lambda table, rows: lax.dynamic_update_slice(table, rows + table[:2], (1, 0)), True),
+    "multiplied": (lambda table, rows: table.at[np.array([1, 9])].multiply(rows - rows), False),
+    "dense": (lambda table, rows: table + rows[0], False),
+    "looped": (lambda table, rows: lax.fori_loop(0, 2, lambda _, x: x - x, table.at[:2].set(rows)), False),
+}
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_a_worker_skips_only_what_cannot_have_gained_a_nan(name):
+    write, is_vouched = WRITES[name]
+    table, whole = np.ones((4096, 32), np.float32), (slice(None),)
+    table[1] = np.inf
+    executable = one_device.compile_local(lambda *arrays: [write(*arrays), arrays[1]], [table, table[:2]], donated=1)
+    device = one_device.device_for(one_device.bundle_of(call=executable))
+    block = device.put(table)
+    assert device.count_nans([block], [whole]) == [0]
+    for number in (1, -np.inf, np.nan, 1, 1):
+        block, _ = device.call("call", [block, device.put(np.full((2, 32), number, np.float32))])
+        assert not (number == 1 and is_vouched and name == "passed on") or block.without_nans == whole
+        assert is_vouched or block.without_nans is None
+        assert device.count_nans([block], [whole]) == [np.isnan(device.view(block)).sum()]
+    assert executable.vouched + executable.passed_on == (0,) * is_vouched
+
+
+@pytest.mark.parametrize(("start", "combine"), [(-np.inf, lax.max), (np.inf, lax.min)])
+@pytest.mark.parametrize("padding", ["SAME", "VALID"])
+@pytest.mark.parametrize(
+    ("shape", "window", "strides"),
+    [
+        ((2, 3, 9, 10), (1, 1, 3, 3), (1, 1, 2, 2)),
+        ((2, 7, 8, 300), (1, 3, 2, 1), (1, 1, 3, 1)),
+        ((700,), (5,), (1,)),
+    ],
+)
+def test_the_gradient_of_a_pool_has_xlas_bits(start, combine, padding, shape, window, strides):
+    rng = np.random.default_rng(0)
+    image = rng.choice(np.float32([0, -0.0, 1, 1, 2, -3, np.inf, -np.inf, np.nan, 1e-40]), shape)
+
+    def gradient(image, weights):
+        pooled, pull_back = jax.vjp(lambda x: lax.reduce_window(x, start, combine, window, strides, padding), image)
+        return list(pull_back(weights[: pooled.size].reshape(pooled.shape)))
+
+    arrays = image, rng.standard_normal(image.size, np.float32)
+    assert "meshcut_unpool" in lowered(gradient, *arrays)
+    assert run(gradient, *arrays)[0].tobytes() == np.asarray(jax.jit(gradient)(*arrays)[0]).tobytes()
+
+
+def test_leaves_that_are_passed_on_keep_their_places_among_the_others():
+    leaves = [np.full(3, number, np.float32) for number in range(6)]
+    executable = one_device.compile_local(lambda a, b, c, d, e, x: [a, b + a, c, e, d, c, a * x], leaves, donated=5)
+    assert executable.passed_on == (0, 2)
+    assert [each[0] for each in one_device.run(executable, leaves)] == [0, 1, 2, 4, 3, 2, 0]

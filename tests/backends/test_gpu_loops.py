@@ -16,7 +16,7 @@ from meshcut.backends.jax.virtual import VirtualMesh, poison_padding
 from meshcut.hardware.catalogue import TARGETS
 from meshcut.hardware.target import Link
 from meshcut.jax_compat import abstract_mesh
-from meshcut.spmd import PipelinedScan, overlap
+from meshcut.spmd import PipelinedScan, Stream, overlap
 from tests.support.partitioned import QUICK_COMPILE, assert_all_close, planned_program, problem_of, run_on_one_device
 
 MESH = {"data": 2, "model": 3}
@@ -63,6 +63,39 @@ def test_the_gradients_are_those_of_one_device(monkeypatch, layers, width, hidde
     virtual, arguments = pipelined(monkeypatch, layers, width, hidden)
     assert_all_close(virtual(*arguments), run_on_one_device(gradients, arguments), None, "")
     assert is_intact(virtual, arguments).all()
+
+
+def test_stacks_that_are_gathered_once_for_both_passes_travel_inside_the_first(monkeypatch):
+    def kept_gathered(x, *weights):
+        with jax.sharding.use_abstract_mesh(abstract_mesh(MESH)):
+            return jax.grad(lambda own: loss([lax.with_sharding_constraint(each, P()) for each in own], x))(weights)
+
+    monkeypatch.setattr(overlap, "MEMORY_FRACTION", 10)
+    shapes = (240, 96), (4, 96, 192), (4, 192, 96), (4, 96, 96)
+    arguments = [np.random.default_rng(0).normal(0, 0.1, shape).astype(np.float32) for shape in shapes]
+    problem = problem_of(kept_gathered, arguments, MESH, [P(("data", "model")), *WEIGHTS], WEIGHTS)
+    program = planned_program(problem, TARGET, overlaps=True)
+    (forward,) = (each for each in program.main.walk() if isinstance(each, PipelinedScan) and not each.op.reverse)
+    assert forward.bodies[0].instructions and not any(isinstance(each, Stream) for each in program.main.walk())
+    virtual = VirtualMesh(program, poison_padding, QUICK_COMPILE, TARGET)
+    assert_all_close(virtual(*arguments), run_on_one_device(kept_gathered, arguments), None, "")
+
+
+@pytest.mark.parametrize("reverse", [False, True])
+def test_a_plain_scan_stacks_arrays_of_every_kind(reverse):
+    def stacked(x):
+        def step(total, row):
+            key, values = row
+            made = jax.random.fold_in(key, 1), values > total, values.astype(jnp.int4), values[:0], 1.5, total.sum()
+            return total + values, made
+
+        keys, signs, nibbles, *others = lax.scan(step, x[0], (jax.random.split(jax.random.key(0), 5), x), 5, reverse)[1]
+        return jax.random.key_data(keys), signs, nibbles.astype(np.int32), *others
+
+    arguments = [np.arange(-20, 15, dtype=np.float32).reshape(5, 7) / 4]
+    program = planned_program(problem_of(stacked, arguments, MESH, [P(None, "model")], None), TARGET, overlaps=True)
+    virtual = VirtualMesh(program, poison_padding, QUICK_COMPILE, TARGET)
+    assert_all_close(virtual(*arguments), run_on_one_device(stacked, arguments), None, "")
 
 
 def test_a_loop_over_microbatches_is_emitted_once(monkeypatch):

@@ -23,8 +23,19 @@ SINKS = np.float32([3, -np.inf]).reshape(1, 1, 2, 1, 1)
 PLAIN = Form(0.2, rounds_weights=True, may_have_empty_rows=False)
 MASKED = PLAIN._replace(ranges=1)
 PADDED = PLAIN._replace(ranges=2, may_have_empty_rows=True)
+DRAW = np.random.default_rng(0)
+ALIBI = np.float32([0.5, 0.01]).reshape(1, 1, 2, 1, 1) * np.float32(COLUMNS - ROWS)
+SCATTERED = (DRAW.random((2, 1, 1, LENGTH, LENGTH)) < 0.5) & (COLUMNS < 200) | (COLUMNS < 70)
+BY_KEY, BY_QUERY = DRAW.normal(size=(2, 1, 2, 1, LENGTH)).astype(jnp.bfloat16), DRAW.random((2, 1, 1, LENGTH, 1)) < 0.8
+BIASED, TABLED = MASKED._replace(has_bias=True), PLAIN._replace(has_mask=True, may_have_empty_rows=True)
 
 CASES = {
+    "a bias": (BIASED._replace(fill=LOWEST), [ALIBI, *CAUSAL]),
+    "a bias that outweighs the fill": (BIASED._replace(fill=-1e4, biases_fill=True), [1e2 * ALIBI, *CAUSAL]),
+    "a bias for each key, after a cap": (PLAIN._replace(has_bias=True, cap=2.0), [BY_KEY]),
+    "a bias that hides keys": (PLAIN._replace(has_bias=True), [np.float32(np.where(SCATTERED & BY_QUERY, 0, LOWEST))]),
+    "an array for a mask": (TABLED, [SCATTERED]),
+    "an array that hides queries": (TABLED._replace(ranges=1, fill=-1e9), [BY_QUERY, *CAUSAL]),
     "unmasked": (PLAIN, []),
     "causal": (MASKED._replace(fill=-1e4), CAUSAL),
     "window": (MASKED._replace(fill=LOWEST), [ROWS - 20, ROWS, COLUMNS]),
@@ -69,6 +80,27 @@ def test_each_form_gives_what_the_loop_gives(case):
     assert_like_the_loop(form, [*arrays(), *extras])
 
 
+@pytest.mark.parametrize("case", ["causal", "a bias", "empty rows are means", "empty rows are zero", "a cap and sinks"])
+def test_coarse_code_gets_the_same_without_the_sweep_for_the_mean(case):
+    form, extras = CASES[case]
+    assert_like_the_loop(form._replace(is_coarse=True), [*arrays(), *extras])
+
+
+def test_padding_gets_no_weight_from_a_last_row_whose_scores_are_all_far_below_zero():
+    q, k, *others = arrays(batch=(1,), groups=1)
+    q[0, -1, ..., 0], k[..., 0] = -64, 8
+    assert all(np.isfinite(each).all() for each in by_kernels(PLAIN._replace(is_coarse=True), [q, k, *others]))
+
+
+def test_coarse_code_sweeps_for_the_mean_only_in_tiles_with_huge_scores(monkeypatch):
+    launched, launch = {}, hopper_attention.launch
+    monkeypatch.setattr(hopper_attention, "launch", lambda *all: launch(*launched.setdefault(all[0].name, all)))
+    q, *others = arrays(batch=(1,), groups=1)
+    q[0, 130] *= 2**30
+    assert_like_the_loop(MASKED._replace(is_coarse=True), [q, *others, *CAUSAL])
+    assert launched["meshcut_attention_queries"][0].spans[0, :, 4].tolist() == [1, 2, 1]
+
+
 @pytest.mark.parametrize(("features", "values"), [(80, 80), (192, 128), (256, 256)])
 def test_heads_of_any_width(features, values):
     assert_like_the_loop(MASKED, [*arrays(batch=(1,), groups=1, features=features, values=values), *CAUSAL])
@@ -76,14 +108,17 @@ def test_heads_of_any_width(features, values):
 
 def test_one_program_sums_over_the_heads_that_share_its_keys(monkeypatch):
     monkeypatch.setattr(hopper_attention, "_ENOUGH_PROGRAMS", 1)
-    assert_like_the_loop(PLAIN, arrays(batch=(), queries=70, keys=256, heads=2, groups=3))
+    given, bias = arrays(batch=(), queries=70, keys=256, heads=2, groups=3), DRAW.normal(size=(2, 3, 1, 256))
+    assert_like_the_loop(PLAIN, given)
+    assert_like_the_loop(PLAIN._replace(has_bias=True), [*given, np.float32(bias)])
 
 
+@pytest.mark.parametrize("is_coarse", [False, True])
 @pytest.mark.parametrize("operand", range(4))
-def test_a_nan_passes_through_hidden_blocks_as_it_does_in_plain_code(operand):
-    given = arrays(batch=(1,), groups=1)
+def test_a_nan_passes_through_hidden_blocks_as_it_does_in_plain_code(operand, is_coarse):
+    given, form = arrays(batch=(1,), groups=1), MASKED._replace(is_coarse=is_coarse)
     given[operand][0, 140, 0, ..., 3] = np.nan
-    assert (errors(by_kernels(MASKED, [*given, *CAUSAL]), textbook(MASKED, *given, *CAUSAL)) < 5e-3).all()
+    assert (errors(by_kernels(form, [*given, *CAUSAL]), textbook(form, *given, *CAUSAL)) < 5e-3).all()
 
 
 def test_hidden_keys_get_weight_where_the_scores_come_near_the_fill():

@@ -39,6 +39,11 @@ def test_collectives_run_one_at_a_time():
     assert seconds(START, second[0], MATMUL, DONE, second[1]) == {"matmuls": 2, WAIT: 2}
 
 
+def test_an_element_of_a_tuple_that_a_dump_names_in_place_has_its_own_shape():
+    nested = "%all = (s32[], (f32[9]{0}, /*index=1*/bf16[1000,1000]{1,0})) tuple(%x, %x)"
+    assert seconds(nested, MATMUL.replace("%x", "%all#1#1")) == {"matmuls": 2}
+
+
 def test_a_collective_that_a_dump_wraps_counts_too():
     wrapped = computation("%inner", "ROOT %sent = bf16[1000,1000] all-to-all(%x), replica_groups={{0,1,2,3,4,5,6,7}}")
     start = "%start = ((bf16[1000,1000]), bf16[1000,1000]) async-start(%x), calls=%inner"

@@ -46,6 +46,20 @@ def test_unusual_types_arrive_unchanged(dtype):
     np.testing.assert_array_equal(np.asarray(gathered)[0], stack)
 
 
+@pytest.mark.parametrize("damage", [0, 1])
+def test_a_gpus_large_exchange_is_checked_before_its_result_is_used(monkeypatch, damage):
+    def exchange(block):
+        checked = CheckedPrimitives(MESH, "cuda", run=lambda move, sent: move(sent).at[0, 0].add(damage))
+        return [checked.all_to_all(block, MESH.sub_axes), checked.balance]
+
+    monkeypatch.setattr("meshcut.backends.jax.primitives.LARGE_MESSAGE_BYTES", 0)
+    stack = np.arange(4 * 4 * 3, dtype=np.uint32).reshape(4, 4, 3)
+    arrived, balances = map(np.asarray, on_mesh(exchange, stack))
+    assert np.array_equal(arrived, stack.swapaxes(0, 1)) == (balances.sum(dtype=np.uint32) == 0) == (not damage)
+    text = str(jax.make_jaxpr(lambda each: on_mesh(exchange, each))(stack))
+    assert "optimization_barrier" in text.partition("all_to_all")[2]
+
+
 @pytest.mark.parametrize("kind", TRANSFERS)
 @pytest.mark.parametrize("flipped_words", [[], [0], [-1], [1, 2]], ids=["none", "first", "checksum", "two top bits"])
 def test_every_device_learns_of_damage_to_what_one_received(monkeypatch, kind, flipped_words):

@@ -77,7 +77,9 @@ def test_a_worker_compiles_each_function_as_it_was_certified(monkeypatch):
     )
 
     def load(**certified):
-        functions = {name: SimpleNamespace(code=b"module {}", xla_options=each) for name, each in certified.items()}
+        functions = {
+            name: SimpleNamespace(code=b"module {}", xla_options=x, donated=0) for name, x in certified.items()
+        }
         bundle = SimpleNamespace(functions=functions, peak_bytes=1, trials=())
         loaded.AcceleratorFunctions(bundle, SimpleNamespace(pjrt=client), "cuda")
 

@@ -289,6 +289,22 @@ def test_a_malformed_variable_is_named_and_not_quoted(name, value, monkeypatch):
     assert value.strip() not in str(refusal.value)
 
 
+def test_the_history_has_each_line_once_if_segments_are_made_while_it_is_read(bucket, monkeypatch):
+    monkeypatch.setattr(bucket_history, "SEGMENT_BYTES", 100)
+    lines = [encode_event("step", {"step": step, "metrics": {"loss": step}}) for step in range(1, 9)]
+    (quick := BucketHistory(bucket)).append(lines[:2])
+    names, later = (slow := BucketHistory(bucket))._bucket.names, [lines[6:], lines[4:6], lines[2:4]]
+
+    def names_after_a_pause(folder):
+        while later:
+            quick.append(later.pop())
+        return names(folder)
+
+    monkeypatch.setattr(slow._bucket, "names", names_after_a_pause)
+    slow.append(lines)
+    assert BucketHistory(bucket).lines() == lines
+
+
 def test_the_history_has_each_line_once_whoever_adds_it(bucket, proxy, monkeypatch):
     monkeypatch.setattr(bucket_history, "SEGMENT_BYTES", 1000)
     lines = [encode_event("step", {"step": step, "metrics": {"loss": step}}) for step in range(1, 61)]

@@ -146,7 +146,7 @@ def test_token_files_resume_at_the_right_batch_and_each_machine_loads_its_own_ro
     assert (load_file(tmp_path / "out")["seen"] == 1).all()
     loaded = sorted(path.read_text() for path in (tmp_path / "witness").iterdir())
     # Every process first loads row 0 of batch(0), to identify the data, and a command does so twice. The one that
-    # resumes then identifies it for the commit, and loads the first batch and the last. The rest are its auditors.
+    # resumes then identifies it for the commit, and loads the first batch and the last. The rest are its recheckers.
     commands, loaders = ("0", "0" + "0" + "0123" * 2), ("01" * 3, "01" * 7, "23" * 3, "23" * 7)
     for rows in (*commands, *loaders):
         loaded.remove("0" + rows)

@@ -12,7 +12,7 @@ import pytest
 from meshcut.commits import CommitLog, Damaged, Fenced, Machine, Nan, Placement, open_log
 from meshcut.commits.etcd.client import EtcdCluster, EtcdLog
 from meshcut.commits.log import compaction
-from meshcut.commits.records import Audit
+from meshcut.commits.records import Recheck
 from meshcut.deploy.etcd import snapshots, wal
 from meshcut.deploy.etcd.data_dir import DataDir
 from meshcut.deploy.etcd.members import has_majority
@@ -68,9 +68,9 @@ def test_a_leader_that_has_slept_through_a_compaction_is_fenced(etcd, tmp_path, 
 def test_a_reader_or_a_rival_that_has_fallen_behind_catches_up(etcd, tmp_path):
     log = start_run(tmp_path, small_schema(), etcd=etcd)
     commit_more(log, 3)
-    reader, view, rival = open_log(tmp_path, etcd), open_log(tmp_path, etcd).as_audited(), open_log(tmp_path, etcd)
+    reader, view, rival = open_log(tmp_path, etcd), open_log(tmp_path, etcd).as_rechecked(), open_log(tmp_path, etcd)
     commit_more(log, 4)
-    log.record_audit(Audit(1), holds_latest=True)
+    log.record_recheck(Recheck(1), holds_latest=True)
     commit_more(log, 23)
     assert [commit.step for commit in reader.commits] == [7, 29, 30]
     assert [commit.step for commit in view.commits] == [29, 30]
@@ -90,7 +90,7 @@ def test_a_compacted_log_answers_as_a_whole_one_does(etcd, tmp_path, seed):
                 case 1:
                     log.record_nan(Nan(log.latest.step + 1, "w"))
                 case 2:
-                    log.record_audit(Audit(log.generation), holds_latest=rng.random() < 0.7)
+                    log.record_recheck(Recheck(log.generation), holds_latest=rng.random() < 0.7)
                 case 3:
                     log.begin_generation("leader")
                     log.record_run(run_of(small_schema(), b"plan %d" % turn), rng.choice(log.commits).step)
@@ -99,7 +99,7 @@ def test_a_compacted_log_answers_as_a_whole_one_does(etcd, tmp_path, seed):
             fresh = open_log(run_dir, **options)
             kept = [fresh.checkpoint(commit.step) for commit in fresh.commits]
             yield [(each.commit, each.schema, each.written, each.current, each.former) for each in kept]
-            yield fresh.run, fresh.audit, fresh.extent, bool(fresh.started_at), list(map(fresh.stage_of, proposals))
+            yield fresh.run, fresh.recheck, fresh.extent, bool(fresh.started_at), list(map(fresh.stage_of, proposals))
 
     assert list(play(tmp_path / "compacted", etcd=etcd)) == list(play(tmp_path / "whole"))
     assert entries_in(etcd) < 0.7 * open_log(tmp_path / "whole").extent.length

@@ -11,6 +11,7 @@ from meshcut import commits
 from meshcut.commits import descriptions
 from meshcut.commits.records import InitialArray
 from meshcut.errors import BadInput
+from meshcut.job.frontend import Frontend
 from meshcut.job.saved_leaves import ORIGINS, UNPROVED
 from meshcut.job.weights import Weights
 from meshcut.runtime.launch.beginning import Beginning
@@ -33,7 +34,7 @@ def record(model, weights_from=None):
 def taken_for_changed(run, storage, parent_dir=None):
     """Returns the leaves that a job which describes itself as ADAPTER is told to include."""
     told = []
-    job = mock.Mock(model_folder=lambda: told.append(set(ORIGINS.get())) or ADAPTER)
+    job = mock.Mock(frontend=Frontend(model_folder=lambda: told.append(set(ORIGINS.get())) or ADAPTER))
     borrowed = parent_dir and mock.Mock(run_dir=parent_dir)
     describe_model(job, None, Beginning(mock.Mock(schema=SCHEMA), run, None, borrowed), storage)
     return told[-1]
@@ -70,7 +71,7 @@ def test_a_released_runs_adapter_is_not_exported_onto_a_base_that_it_was_not_tra
 def test_no_base_is_left_out_on_the_word_of_a_released_runs_description(tmp_path):
     (storage := commits.storage_of(tmp_path)).write_file("model.msgpack", msgspec.msgpack.encode(ADAPTER))
     told = []
-    job = mock.Mock(model_folder=lambda: told.append(set(UNPROVED.get()())) or ADAPTER)
+    job = mock.Mock(frontend=Frontend(model_folder=lambda: told.append(set(UNPROVED.get()())) or ADAPTER))
     describe_model(job, None, Beginning(mock.Mock(schema=SCHEMA), record("model.msgpack")), storage)
     assert told[-1] == SCHEMA.by_name.keys()
 

@@ -22,7 +22,7 @@ from meshcut.compiler.proposals.microbatches import with_microbatches
 from meshcut.compiler.request import Request
 from meshcut.compiler.search import _Search, search
 from meshcut.compiler.variant import Variant
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.trace import trace_function, trace_job
 from meshcut.hardware.target import Target
 from meshcut.passes import FuseAttention, Microbatch, PipelineStages
@@ -57,6 +57,40 @@ def test_a_step_is_not_refused_although_two_microbatches_save_little_and_only_fo
     forced = compile_job(job, Options(memory=640 * 10**6, microbatches=4))
     free = compile_job(job, Options(memory=640 * 10**6))
     assert free.bundle.predicted_step_s <= 1.02 * forced.bundle.predicted_step_s
+
+
+def test_microbatches_around_scanned_layers_hold_each_stack_of_activations_once():
+    job = residual_job({"data": 2}, layers=8, rows=16384, width=512)
+    whole, halved = (compile_job(job, Options(memory=10**11, microbatches=count)) for count in (1, 2))
+    assert halved.bundle.peak_bytes < 1.15 * halved.main.estimated_bytes < 0.7 * whole.bundle.peak_bytes
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_the_estimate_of_memory_is_within_a_tenth_on_the_jax_engine():
+    compiled = compile_job(residual_job({"data": 2}), Options(memory=10**11, microbatches=2, engine="jax"))
+    assert compiled.bundle.peak_bytes < 1.1 * compiled.main.estimated_bytes
+
+
+def test_a_plan_whose_estimate_is_low_is_not_taken_for_a_cap_that_only_its_estimate_fits():
+    job, options = residual_job({"data": 2}), Options(memory=10**11, microbatches=2, engine="jax")
+    cap_bytes = compile_job(job, options).bundle.peak_bytes - 10**6
+    assert compile_job(job, dataclasses.replace(options, memory=cap_bytes)).bundle.peak_bytes <= cap_bytes
+
+
+def test_a_refusal_says_that_only_the_given_number_of_microbatches_was_tried():
+    job = residual_job({"data": 2}, layers=2, rows=64, width=32)
+    with pytest.raises(DoesNotFit, match="Only plans with --microbatches 2 were tried"):
+        compile_job(job, Options(memory=1000, microbatches=2))
+
+
+def test_the_cap_that_a_plan_offers_gives_about_the_gain_that_it_says():
+    job = residual_job({"data": 2}, layers=8, rows=16384, width=2048)
+    roomy = compile_job(job, Options(memory=10**11)).bundle
+    tight = compile_job(job, Options(memory=int(0.4 * roomy.peak_bytes))).bundle
+    assert roomy.more_memory is None and tight.more_memory.cap_bytes > tight.cap_bytes
+    offered = compile_job(job, Options(memory=tight.more_memory.cap_bytes)).bundle
+    saved = 1 - offered.predicted_step_s / tight.predicted_step_s
+    assert saved == pytest.approx(tight.more_memory.saved_fraction, rel=0.35)
 
 
 def test_no_smaller_budget_and_no_forced_count_gives_a_faster_plan():

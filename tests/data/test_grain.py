@@ -13,17 +13,22 @@ COUNT = 1003
 mapped = []
 
 
-def parse(number):
-    mapped.append(number)
+def example(number):
     return {"id": np.int32(number), "x": np.full(2, number, np.float32)}
 
 
-def examples():
-    return grain.MapDataset.range(COUNT).shuffle(seed=1).map(parse)
+def parse(number):
+    mapped.append(number)
+    return example(number)
+
+
+def examples(function=example):
+    """Its calls are not counted, since Grain's threads go on reading ahead during later tests."""
+    return grain.MapDataset.range(COUNT).shuffle(seed=1).map(function)
 
 
 def iterable():
-    return examples().to_iter_dataset(grain.ReadOptions(0, 0))
+    return examples(parse).to_iter_dataset(grain.ReadOptions(0, 0))
 
 
 class Parse(grain.transforms.Map):

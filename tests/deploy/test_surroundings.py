@@ -18,12 +18,13 @@ from meshcut import commits
 from meshcut.commits.etcd_settings import TLS_FILE_NAMES
 from meshcut.deploy import mandate
 from meshcut.deploy.etcd.members import Members
-from meshcut.deploy.roles import MESHCUT, secret_in_memory
+from meshcut.deploy.orders import secret_in_memory
+from meshcut.deploy.roles import MESHCUT
 from meshcut.deploy.slurm import commands
 from meshcut.deploy.ssh import survey
 from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.hosts import parse_hosts
-from meshcut.deploy.ssh.remote import Orders
+from meshcut.deploy.ssh.remote import HostOrders
 from meshcut.errors import BadInput
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.rpc.trust import TRUST_VARIABLE
@@ -61,7 +62,7 @@ def test_a_host_whose_login_is_stuck_counts_as_silent(stand_in, monkeypatch):
 def test_the_end_of_a_run_does_not_wait_for_a_host_whose_login_is_stuck(stand_in):
     stand_in("stuck", "exec sleep 600")
     (host,), began_at = parse_hosts("a", "stuck", sys.executable), time.monotonic()
-    with kept([Connection(host, Orders("a", ["agent"], b"", {}, grace_s=90.0), lambda *_: None)]):
+    with kept([Connection(host, HostOrders("a", b"", {}, arguments=["agent"], grace_s=90.0), lambda *_: None)]):
         eventually(lambda: any(each.name() == "sleep" for each in psutil.Process().children()))
     assert time.monotonic() - began_at < 90
 

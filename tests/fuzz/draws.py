@@ -109,7 +109,7 @@ class Generator:
     nests: bool
     """Whether it draws a smaller program of its own, such as a loop's body."""
     finite_only: bool
-    """Whether JAX leaves its results unspecified for infinities and NaNs (docs/unspecified.md)."""
+    """Whether JAX leaves its results unspecified for infinities and NaNs (docs/tolerances.md)."""
     draw: Callable[["Draws"], Any]
 
 

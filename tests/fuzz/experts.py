@@ -5,13 +5,14 @@ python -m tests.fuzz.experts FIRST_SEED COUNT
 
 import random
 import sys
+from dataclasses import replace
 
 import jax
 import numpy as np
 
 from meshcut.ir import Value
 from meshcut.ir.evaluate import evaluate
-from meshcut.passes import PassDoesNotApply, RouteExperts, run_passes
+from meshcut.passes import PassDoesNotApply, RouteBiases, RouteExperts, run_passes
 from meshcut.passes.floats.bit_masks import is_packing
 from meshcut.passes.routing import still_sorted
 from tests.fuzz.rewrites import rewrite_at_random
@@ -62,6 +63,9 @@ def run_seed(seed):
     """Returns what happened, and raises AssertionError if a result changed."""
     rng = random.Random(seed)
     mixture, favour = draw_mixture(rng), rng.choice([mixtures.EVEN, mixtures.SKEWED, mixtures.ALL_TO_THE_LAST])
+    # Seeds that tests cite keep their other draws.
+    biases = ["", "", "indexed", "taken", "indexed", random.Random(-seed).choice(list(mixtures.OTHER_LOOKUPS))]
+    mixture = replace(mixture, bias=biases[seed // 8 % len(biases)])
     given = mixtures.arguments(favour, rng.randint(2, 6), rng.choice([1, 3, 5, 12]), seed)
     written, leaves = as_written(mixture, *given).graph.copy(), jax.tree.leaves(given)
     if is_mutated := seed % 2:
@@ -73,6 +77,8 @@ def run_seed(seed):
         has_packed_rows = any(map(is_packing, written.walk()))  # These experts are too narrow to pack their columns.
         assert is_mutated or is_near_miss or has_packed_rows, f"{mixture}: {list(still_sorted(written).values())}"
         return "left alone"
+    if RouteBiases.applies_to(graph):
+        graph = run_passes(graph, [RouteBiases()])
 
     def on_one_device(code):
         return partitioned.run_on_one_device(lambda *leaves: evaluate(code, *leaves), leaves)

@@ -102,7 +102,8 @@ def _stages(graph: Region, rng: random.Random) -> Pass | None:
     stages = rng.randint(2, min(longest, MOST_STAGES))
     laps = rng.randint(1, min(longest // stages, MOST_LAPS))
     count = split.count if laps == 1 else stages * rng.randint(1, 2)
-    return PipelineStages(stages, laps, count, split.batch)
+    waves = count // stages if count % stages == 0 and any(op.source.is_backward for op in graph.ops) else 1
+    return PipelineStages(stages, laps, count, split.batch, waves=waves)
 
 
 def _remat_scans(graph: Region, rng: random.Random) -> Pass | None:

@@ -25,7 +25,8 @@ ONLY_IN_MODELS = {"pallas_call", "attention", "attention_backward", "expert_bloc
 ONLY_IN_MODELS |= {"quantize"}
 """The fuzzer of models draws kernels, attention, float8 and experts. JAX has the first once Pallas is imported."""
 REWRITES_ONLY_IN_MODELS = {"FuseAttention", "DelaySlices", "LookUpByRow", "MultiplyInFloat8", "RouteExperts"}
-"""Random programs hold no attention, shifted or indexed loss, float8 matmul or experts. The fuzzer of models does."""
+REWRITES_ONLY_IN_MODELS |= {"RouteBiases", "UpdateRows"}
+"""Random programs hold no attention, such loss, float8 matmul, experts or large table. The other fuzzers do."""
 
 
 def test_every_rule_has_a_generator():

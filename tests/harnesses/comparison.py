@@ -1,7 +1,7 @@
 """Compares a harness's results with those of one device.
 
 Integers must be equal, and floats must be close with their infinities and NaNs in the same places. The only exceptions
-are results that JAX leaves unspecified. Each function below that makes one has a row in docs/unspecified.md.
+are results that JAX leaves unspecified. Each function below that makes one has a row in docs/tolerances.md.
 """
 
 from collections.abc import Sequence

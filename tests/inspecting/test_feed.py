@@ -62,6 +62,14 @@ def test_no_batch_is_granted_on_which_machines_differ():
     assert leader.grant.last == 1 and 'the leaf "x" of batch 1 has other values on a than on b' in leader.dispute
 
 
+def test_each_late_batch_of_a_step_that_is_owed_gets_the_whole_patience():
+    (leader := MeshSets(1)).hear("a", SetOffer({}, stuck_step=7))
+    assert not any(leader.give_up_if_stuck(7, now, patience_s=60) for now in (100, 159))
+    leader.hear("a", SetOffer({1: ("batch 0", BatchHashes({}))}, stuck_step=7))
+    assert leader.extend(str) and not any(leader.give_up_if_stuck(7, now, patience_s=60) for now in (160, 219))
+    assert leader.give_up_if_stuck(7, 220, patience_s=60) and leader.grant.is_final
+
+
 def test_a_batch_is_given_up_at_the_third_death_of_a_loader_in_a_row():
     (machine := MachineSets((0,))).lengths = LENGTHS
     machine.want(0, 0, 0, 9, 4)

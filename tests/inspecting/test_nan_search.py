@@ -14,8 +14,9 @@ import meshcut
 from meshcut.backends import blocks
 from meshcut.backends.jax import axes
 from meshcut.backends.jax.virtual import KEEPS_NANS, collectives_for, virtual_devices
-from meshcut.compiler import Options, compile_job
+from meshcut.compiler import Options, compile_job, proposals
 from meshcut.compiler.probe import Probe
+from meshcut.compiler.proposals.stages import in_waves, with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.frontend.trace import trace_job
 from meshcut.hardware.target import Link, Target
@@ -68,6 +69,14 @@ def test_a_planted_nan_is_traced_to_its_line(plant, operation, options):
     assert found.made_at.is_backward == (plant == "backward")
     infinity = line_of("backward") if plant == "backward" else None
     assert (found.infinity and found.infinity.line) == infinity
+
+
+def test_a_nan_is_traced_through_a_pipeline_in_waves(monkeypatch):
+    monkeypatch.setattr(proposals, "with_stages", lambda *arguments: in_waves(with_stages(*arguments)))
+    job = jax_job.build(MESH, "backward", rows="8")
+    step = compile_job(job, Options(stages=2, microbatches=4, cache=False)).main
+    assert step.rewrites[-1].waves == 2
+    assert search(job, step, jax_job.BAD_STEP - 1).made_at.line == line_of("backward")
 
 
 def test_the_layer_is_found_in_a_loop_that_fetches_its_weights_ahead():

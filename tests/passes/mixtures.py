@@ -104,6 +104,18 @@ WRONG_ACTIVATIONS = {
     "where_largest": lambda h, w, ids: (h * jnp.cos(h.argmax(0)))[:, :HIDDEN],
 }
 
+BIASES = {
+    "indexed": lambda table, ids: table[ids],
+    "taken": lambda table, ids: jnp.take(table, ids, axis=0),
+}
+OTHER_LOOKUPS = {
+    "next": lambda table, ids: table[(ids + 1) % EXPERTS],
+    "too_few": lambda table, ids: table[:3][ids],
+    "too_many": lambda table, ids: jnp.tile(table, (2, 1))[ids],
+    "reversed": lambda table, ids: table[-1 - ids],
+}
+"""These are not the biases of the rows' own experts."""
+
 
 @dataclass(frozen=True)
 class Mixture:
@@ -116,6 +128,8 @@ class Mixture:
     choices: int = 2
     is_scanned: bool = False
     is_checkpointed: bool = False
+    bias: str = ""
+    """What is added to the second matmul's results."""
 
     def layer(self, x, w):
         tokens = x.reshape(-1, WIDTH)
@@ -125,6 +139,8 @@ class Mixture:
         hidden = lax.ragged_dot(DISPATCHES[self.dispatch](tokens, order, self.choices), w["up"], sizes)
         hidden = (ACTIVATIONS | WRONG_ACTIVATIONS)[self.activation](hidden, w, chosen.ravel()[order])
         results = lax.ragged_dot(hidden, w["down"], sizes)
+        if self.bias:
+            results += (BIASES | OTHER_LOOKUPS)[self.bias](w["bias"][:, :WIDTH], chosen.ravel()[order])
         return x + (COMBINES | WRONG_COMBINES)[self.combine](results, order, gates).reshape(x.shape), sizes
 
     def loss(self, weights, x):

@@ -1,4 +1,4 @@
-"""Forty near misses of attention and ten true ones, written from docs/attention.md alone."""
+"""Forty near misses of attention and ten true ones, written from the manual alone."""
 
 import jax
 import jax.numpy as jnp

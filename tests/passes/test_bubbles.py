@@ -2,10 +2,12 @@
 
 import random
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise
 
 import jax
 import jax.numpy as jnp
+import msgspec
 import numpy as np
 import optax
 import pytest
@@ -30,8 +32,9 @@ from meshcut.passes import PipelineStages
 from meshcut.planner.memory_budget import QUICK
 from meshcut.runtime import LocalPool
 from meshcut.sharding import Mesh
-from meshcut.spmd import Compute, ScanLoop, overlap
+from meshcut.spmd import AsyncDone, AsyncStart, Compute, Reshard, ScanLoop, overlap
 from meshcut.spmd.lowering import lower
+from meshcut.spmd.program import applies
 from meshcut.spmd.timeline import Costs, Lane, simulate
 from meshcut.spmd.traffic import sendings, traffic
 from tests.passes import test_stages as models
@@ -75,8 +78,8 @@ def backward_tick(program):
     for each in ticks.bodies[0].instructions:
         if isinstance(each, ScanLoop):
             order.append("filler" if each.fills_bubbles else "layers")
-        elif isinstance(each, Compute) and each.handover:
-            order.append("send" if each is each.handover.hop else "receive")
+        elif isinstance(each, Compute) and each.split:
+            order.append("send" if each is each.split.hop else "receive")
     return order
 
 
@@ -194,6 +197,56 @@ def test_weights_and_their_optimizer_state_never_leave_their_stages(stages):
     moves = (each.transfer for each in sendings(planned.program, target))
     largest = max(np.prod(each.shape) for each in moves if costs.lane([(each, float32)]) is Lane.BETWEEN)
     assert largest < 256 * 256
+
+
+def with_both_ends():
+    """Returns a step with an embedding and a loss, in two stages of two machines each, and its arguments."""
+
+    def step(w, tokens):
+        def loss(w):
+            return (models.checkpointed(w["blocks"], w["table"][tokens]) @ w["head"]).mean()
+
+        value, gradients = jax.value_and_grad(loss)(w)
+        return jax.tree.map(jnp.subtract, w, gradients), value
+
+    w, tokens = {"blocks": draw(4, 16, 16) / 4, "head": draw(16, 4), "table": draw(8, 16)}, np.int32(range(64)) % 8
+    rules = {"blocks": P(None, "data"), "table": P("data")}
+    job = meshcut.Job({"data": 4}, lambda _: w, lambda _: tokens, step, rules, {"": P("data")})
+    as_written = Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), replace(MACHINES, devices_per_machine=1))
+    return step, (w, tokens), as_written, best_candidate(with_stages(as_written, 2, 4).frozen(), None)
+
+
+def test_a_stages_weights_and_gradients_travel_beside_the_microbatches_and_the_loss_is_summed_last(room):
+    code = with_both_ends()[-1].lower().program.main.instructions
+
+    def places(kind, wanted=lambda _: True):
+        return [n for n, each in enumerate(code) if isinstance(each, kind) and wanted(each)]
+
+    def has_weights(each):
+        return any(array.type.size == 4 * 16 * 16 for array in each.results)
+
+    forward, backward = places(ScanLoop, lambda each: each.trips == 5)
+    (entry, _), (_, exit) = (places(Compute, partial(applies, name=name)) for name in ("to_stage", "from_stage"))
+    (gather, scatter), (gathered, scattered) = places(AsyncStart, has_weights), places(AsyncDone, has_weights)
+    assert gather < entry < gathered < forward < backward < scatter < exit < scattered
+    sums = places(Reshard | AsyncDone, lambda each: any(array.type.size == 1 for array in each.results))
+    assert all(n > backward or isinstance(code[n], AsyncStart) for n in sums) and sums
+
+
+@pytest.mark.processes
+def test_staggered_transfers_give_the_results_of_one_device(room, workers):
+    step, arguments, _, candidate = with_both_ends()
+    program = candidate.lower().program
+    results = run_on_workers(program, jax.tree.leaves(arguments), candidate.target, workers)
+    assert_all_close(results, run_on_one_device(step, arguments), 1e-4, outline(program))
+
+
+def test_a_stored_plan_that_does_not_mention_staggering_keeps_its_program():
+    *_, as_written, candidate = with_both_ends()
+    stored = msgspec.to_builtins(FunctionPlan.of(candidate))
+    del stored["staggers"]
+    replayed = msgspec.convert(stored, FunctionPlan).replay(as_written).lower()
+    assert replayed.hash == replace(candidate, staggers=False).lower().hash != candidate.lower().hash
 
 
 def descending(model, layers, stages):

@@ -15,10 +15,11 @@ from meshcut.passes import (
     PassDoesNotApply,
     PipelineStages,
     RematerializeScans,
+    RouteBiases,
     RouteExperts,
     run_passes,
 )
-from meshcut.passes.routing import still_sorted
+from meshcut.passes.routing import biases, still_sorted
 from meshcut.rules.rounding import name_of
 from meshcut.rules.routing.exchange import Exchange
 from meshcut.sharding import Kind, Mesh
@@ -127,7 +128,7 @@ def along(dim):
     """Gives the whole mesh to one dimension of a block's matrices."""
 
     def split(node, drawn):
-        matrices = [port for port, each in enumerate(node.op.operands) if each.rank == 3]
+        matrices = [port for port, each in enumerate(node.op.operands) if each.rank == 3 and each.shape[1] > 1]
         (slot,) = node.rule.ports[matrices[0]].dims[dim]
         sub_axes = Mesh.of(MESH).sub_axes
         return tuple(sub_axes if each == slot else () for each in range(len(drawn)))
@@ -150,6 +151,76 @@ def test_all_to_alls_drop_no_token_however_uneven_the_routing(grouping, lending)
         assert (wanted[1] == 0).sum() == empty
         with mixtures.running_by(grouping, lending):
             assert_all_close(on_the_mesh(*jax.tree.leaves(given)), wanted, 1e-4, str(favour))
+
+
+def blocks_of(graph):
+    return [op for op in run_passes(graph, [AddReshardPoints()]).walk() if name_of(op) == "expert_block"]
+
+
+@pytest.mark.parametrize("bias", mixtures.BIASES)
+def test_biases_are_looked_up_and_summed_inside_the_blocks(bias):
+    mixture, given = Mixture(activation="bias", bias=bias, is_scanned=True, is_checkpointed=True), arguments()
+    plain, graph = routed(mixture, given), routed(mixture, given, RouteBiases())
+    assert [op.params["block"].row_arrays for op in blocks_of(plain)] == [2, 3]
+    assert [op.params["block"].row_arrays for op in blocks_of(graph)] == [1, 2]
+    assert [sum(each.rank == 2 for each in op.results) for op in blocks_of(graph)] == [1, 2]
+    assert_same(program_of(graph), mixture, given)
+
+
+@pytest.mark.parametrize("grouping", mixtures.GROUPINGS)
+def test_a_float32_bias_of_bfloat16_experts_gets_a_gradient_in_float32(grouping):
+    def loss(bias, w, x, chosen):
+        chosen = jnp.clip(chosen, 0, 4)
+        order, sizes = jnp.argsort(chosen), jnp.bincount(chosen, length=5)
+        results = jax.lax.ragged_dot(x[order], w, sizes) + bias[chosen[order]].astype(x.dtype)
+        return jnp.sum(results[jnp.argsort(order)] * x, dtype=np.float32)
+
+    narrow = [each.astype(jnp.bfloat16) for each in (draw(5, 7, 7), draw(500, 7))]
+    given, step = (draw(5, 7), *narrow, np.arange(500, dtype="i") ** 2 % 5), jax.value_and_grad(loss, (0, 1, 2))
+    graph = routed(step, given, RouteBiases())
+    assert sum(op.params.get("is_bias", 0) for op in graph.walk()) == 2
+    with mixtures.running_by(grouping, 0):
+        got, wanted = run_poisoned(program_of(graph, split=along(0)), given), run_on_one_device(step, given)
+    assert_all_close(got, wanted, 0.03, "")
+    np.testing.assert_allclose(got[1], wanted[1], rtol=1e-4, atol=1e-4)
+
+
+def test_a_bias_goes_with_its_matmul_when_the_rows_leave_the_block_in_between():
+    mixture, given = Mixture(activation="norm", bias="indexed"), arguments()
+    graph = routed(mixture, given, RouteBiases())
+    forward = [op.params["block"] for op in blocks_of(graph)][:2]
+    assert [(len(each.matmuls), each.row_arrays) for each in forward] == [(1, 1), (2, 1)]
+    assert_same(program_of(graph), mixture, given)
+
+
+@pytest.mark.parametrize("grouping", mixtures.GROUPINGS)
+def test_a_lookup_of_biases_can_be_a_block_by_itself(grouping):
+    given = draw(5, 7), np.arange(60, dtype="i") ** 2 % 5
+    with mixtures.running_by(grouping, 0):
+        program = program_of(as_written(biases._looked_up, *given).graph)
+        np.testing.assert_array_equal(run_poisoned(program, given)[0], given[0][given[1]])
+
+
+@pytest.mark.parametrize("lookup", mixtures.OTHER_LOOKUPS)
+def test_other_lookups_stay_as_they_are(lookup):
+    assert not RouteBiases.applies_to(routed(Mixture(bias=lookup), arguments()))
+
+
+@pytest.mark.parametrize("dim", [0, 1])
+@pytest.mark.parametrize(("grouping", "lending"), list(zip(mixtures.GROUPINGS, mixtures.LENDINGS, strict=True)))
+def test_biases_follow_their_experts_however_they_are_split_and_lent(grouping, lending, dim):
+    mixture = Mixture(activation="bias", bias="indexed", is_checkpointed=True)
+    program = program_of(routed(mixture, arguments(length=40), RouteBiases()), split=along(dim))
+    on_the_mesh = VirtualMesh(program, poison_padding, QUICK_COMPILE)
+    for given in (arguments(favour, length=40) for favour in (mixtures.SKEWED, mixtures.ALL_TO_THE_LAST)):
+        with mixtures.running_by(grouping, lending):
+            assert_all_close(on_the_mesh(*jax.tree.leaves(given)), run_on_one_device(mixture, given), 1e-4, "")
+
+
+@pytest.mark.parametrize("rewrite", [Microbatch(4, ((5, 0),)), PipelineStages(2, 1, 4, ((5, 0),))], ids=str)
+def test_biases_run_in_uneven_microbatches(rewrite):
+    mixture, given = Mixture(activation="bias", bias="taken", is_scanned=True), arguments()
+    assert_same(program_of(routed(mixture, given, RouteBiases(), rewrite)), mixture, given)
 
 
 def test_only_a_busy_expert_is_lent_and_its_rows_keep_their_bits(monkeypatch):
@@ -210,6 +281,6 @@ def test_a_mixture_that_keeps_its_sort_gets_the_grouped_kernel_too(seed):
     assert kernel.call_count == sum(name == "ragged_dot_general" for name in names(as_written(gated, *given).graph))
 
 
-@pytest.mark.parametrize("seed", range(1, 8))
+@pytest.mark.parametrize("seed", [*range(1, 8), *range(16, 32, 3)])
 def test_drawn_mixtures_and_their_mutations(seed):
     assert experts.run_seed(seed) in ("routed", "left alone")

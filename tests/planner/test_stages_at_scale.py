@@ -17,3 +17,4 @@ def test_the_deep_model_gets_stages_unasked_and_keeps_its_weights_off_the_links(
     plan = meshcut.plan(JOB, MESH, settings={"size": "deep"}, workers_per_machine=8)
     assert "pipeline the layers" in plan.compiled.bundle.rewrites[-1]
     assert plan.peak_bytes <= 64 << 20 and plan.machine_sent_bytes <= 80e6
+    assert plan.compiled.bundle.slot_bytes, "The cap must leave room for the slots that make a crash cheap."

@@ -1,6 +1,5 @@
 """What a project's copy holds, and what a job gets when it reads or writes the project's files."""
 
-import contextlib
 import os
 import subprocess
 import sys
@@ -14,7 +13,7 @@ from meshcut.project.code import JobCode, Kind
 from meshcut.project.copy import Copy
 from meshcut.project.submitted import SubmittedCode
 from meshcut.system.file_reads import OwnReadWatch
-from tests.project.support import write
+from tests.project.support import submitted, write
 
 
 @pytest.fixture(autouse=True)
@@ -124,17 +123,104 @@ def test_any_other_reader_is_refused_a_changed_file_and_only_that(reader, tmp_pa
 
 def has_fanotify():
     try:
-        with contextlib.closing(OwnReadWatch()) as watch:
-            watch.add("job.py")
+        OwnReadWatch(["."]).close()
     except OSError:
         return False
     return True
 
 
-def test_another_process_may_read_an_edited_file_while_the_job_is_built(tmp_path):
-    write(tmp_path, FILES)
+@pytest.fixture
+def names_readers():
     if not has_fanotify():
         pytest.skip("this kernel does not say which process has opened a file")
+
+
+def run_late(meanwhile, code, build="pass"):
+    """Runs code as a late batch does, with another process's shell command between the job's build and that batch."""
+    program = f"""{HEAD}
+from meshcut.project import command, entering, packing
+editor = subprocess.Popen("read go; sleep 0.02; " + {meanwhile!r}, shell=True, stdin=subprocess.PIPE)
+command.move_in(packing.pack("job.py"))
+entering.building.set()
+with entering.inside():
+    exec({build!r})
+entering.building.clear()
+editor.communicate(b"go")
+with entering.inside():
+    exec({code!r})
+"""
+    return subprocess.run([sys.executable, "-P", "-c", program], capture_output=True, text=True, check=False)
+
+
+LATE_EDITS = {
+    "in place": "echo {} > a/b/rate",
+    "by a rename": "echo {} > a/b/new; mv a/b/new a/b/rate",
+    "in a new folder": "rm -r a; mkdir -p a/b; echo {} > a/b/rate",
+    "below a moved folder": "mv a old$$; mkdir -p a/b; echo {} > a/b/rate",
+}
+
+
+@pytest.mark.usefixtures("names_readers")
+@pytest.mark.parametrize("edit", LATE_EDITS)
+def test_compiled_code_is_refused_an_edit_in_a_late_batch_and_only_that(edit, tmp_path):
+    write(tmp_path, {"job.py": "", "a/b/rate": "1\n", "other": ""})
+    reads = "ctypes.CDLL(None).open(b'{}', 0)".format
+    assert not run_late(LATE_EDITS[edit].format(1), reads("a/b/rate")).stderr
+    assert not run_late(LATE_EDITS[edit].format(2) + "; cat a/b/rate", reads("other")).stderr
+    assert "rate has changed since" in run_late(LATE_EDITS[edit].format(3), reads("a/b/rate")).stderr
+
+
+HOLDERS = {
+    "a handle": "held = open('rate')",
+    "a map": "import numpy; held = numpy.memmap('rate', mode='r')",
+    "compiled code": "ctypes.CDLL(None).open(b'rate', 0)",
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_a_file_that_the_job_holds_may_be_replaced_but_not_rewritten(holder, tmp_path):
+    write(tmp_path, {"job.py": "", "rate": "1\n"})
+    assert not run_late("echo 1 > rate", "pass", HOLDERS[holder]).stderr
+    assert not run_late("echo 2 > new; mv new rate", "held = None", HOLDERS[holder]).stderr
+    assert "rate has been rewritten" in run_late("echo 3 > rate", "held = None", HOLDERS[holder]).stderr
+
+
+@pytest.mark.usefixtures("names_readers")
+@pytest.mark.parametrize("reader", ["ctypes.CDLL(None).open(b'{}/rate', 0)", "os.open('{}/rate', 0)"])
+def test_a_read_through_a_link_that_leads_elsewhere_now_is_refused(reader, tmp_path):
+    write(tmp_path, {"job.py": "", "one/rate": "1", "two/rate": "2"})
+    (tmp_path / "current").symlink_to("one")
+    assert not run_late("true", reader.format("current")).stderr
+    assert not run_late("ln -sfn two current", reader.format("one")).stderr
+    assert "Put the link back" in run_late("ln -sfn one current", reader.format("current")).stderr
+
+
+def test_a_file_that_the_job_has_closed_may_be_rewritten(tmp_path):
+    write(tmp_path, {"job.py": "", "rate": "1\n"})
+    assert not run_late("echo 2 > rate", "pass", "pathlib.Path('rate').read_text()").stderr
+
+
+@pytest.mark.processes
+@pytest.mark.usefixtures("names_readers")
+def test_a_run_ends_before_the_batch_for_which_compiled_code_reads_an_edit(tmp_path):
+    write(tmp_path, {"rate": "1"})
+    start = submitted(tmp_path, "import ctypes; late = lambda: int(os.read(ctypes.CDLL(None).open(b'rate', 0), 9))")
+    write(tmp_path, {"rate": "100"})
+    assert "rate has changed since" in start(exit_code=1)
+    write(tmp_path, {"rate": "1"})
+    assert start() == 4
+
+
+def test_a_file_may_be_edited_once_python_has_read_it(tmp_path):
+    write(tmp_path, FILES)
+    editor = "editor = subprocess.Popen('read go; echo 22 > rate', shell=True, stdin=subprocess.PIPE)"
+    done = run_in_copy("print(open('rate').read()); sys.modules['__main__'].editor.communicate(b'go')", editor)
+    assert (done.stdout, done.stderr) == ("1\n", "")
+
+
+@pytest.mark.usefixtures("names_readers")
+def test_another_process_may_read_an_edited_file_while_the_job_is_built(tmp_path):
+    write(tmp_path, FILES)
     reader = "reader = subprocess.Popen('read go; cat rate', shell=True, stdin=subprocess.PIPE)"
     done = run_in_copy("sys.modules['__main__'].reader.communicate(b'go')", reader, EDITS)
     assert (done.stdout, done.stderr) == ("2", "")
@@ -150,7 +236,7 @@ def test_a_log_that_is_still_being_written_may_be_read(mode, is_refused, tmp_pat
 
 def test_compiled_code_is_refused_a_change_where_the_kernel_names_no_reader(tmp_path):
     write(tmp_path, FILES)
-    no_names = "from meshcut.project import watch; watch.OwnReadWatch = lambda: os.close(-1)"
+    no_names = "from meshcut.project import watch; watch.OwnReadWatch = lambda _: os.close(-1)"
     assert "has changed since" in run_in_copy(ARE_REFUSED["compiled code"], no_names, EDITS).stderr
 
 

@@ -6,12 +6,26 @@ from tests.project.support import submitted, write
 
 pytestmark = pytest.mark.processes
 
+PROGRAM = """
+program = subprocess.Popen("read go && cat rate", shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+late = lambda: int(program.communicate(b"go\\n")[0])
+"""
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Compiled code is watched only during the build.")
-def test_an_edit_does_not_reach_compiled_code_in_a_late_batch(tmp_path):
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The kernel does not name another process.")
+def test_an_edit_does_not_reach_a_program_that_is_already_running(tmp_path):
     write(tmp_path, {"rate": "1"})
-    text = "import ctypes; late = lambda: int(os.read(ctypes.CDLL(None).open(b'rate', 0), 9))"
-    start = submitted(tmp_path, text)
+    start = submitted(tmp_path, PROGRAM)
     write(tmp_path, {"rate": "100"})
+    if start() != 4:
+        pytest.fail("the edit was trained")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The kernel names only the link's target.")
+def test_an_edit_does_not_reach_compiled_code_through_a_new_link(tmp_path):
+    write(tmp_path, {"rate": "1", "other": "100"})
+    start = submitted(tmp_path, "import ctypes; late = lambda: int(os.read(ctypes.CDLL(None).open(b'rate', 0), 9))")
+    (tmp_path / "rate").unlink()
+    (tmp_path / "rate").symlink_to("other")
     if start() != 4:
         pytest.fail("the edit was trained")

@@ -192,4 +192,5 @@ def test_slow_attention_on_a_gpu_is_lost_time_and_the_utilisation_is_of_the_peak
     assert spent.useful_s == pytest.approx(flops / 600e12, 0.01)
     assert spent.useful_s + spent.overhead_s == pytest.approx(getattr(ACCELERATOR_WORK, cost) * flops / 600e12, 0.01)
     assert predicted_mfu(function) == pytest.approx(flops / 989e12 / sum(spent), 0.01)
-    assert re.search(r"slow kernels.* at test_plan_report.py:\d+", why_slow(function, spent)[0])
+    is_blamed = re.search(r"slow kernels.* at test_plan_report.py:\d+", "".join(why_slow(function, spent)[:1]))
+    assert bool(is_blamed) == (kernel == "loop")

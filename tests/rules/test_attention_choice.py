@@ -51,6 +51,10 @@ def cases(plan):
     return [node.rule.work.choice for node in plan.problem.nodes if isinstance(node.rule.work.choice, Case)]
 
 
+def window(ids):
+    return (BEHIND >= 0) & (BEHIND < 9)
+
+
 def documents(ids):
     return (BEHIND >= 0) & (ids[:, None, :, None] == ids[:, None, None])
 
@@ -60,23 +64,27 @@ def documents(ids):
     [
         (textbook(), {}, "cudnn"),
         (textbook(), {"dtype": "float16", "target": "a100"}, "cudnn"),
-        (textbook(lambda ids: (BEHIND >= 0) & (BEHIND < 9)), {}, "cudnn"),
+        (textbook(window), {}, "flash"),
+        (textbook(window), {"target": "a100"}, "cudnn"),
+        (textbook(window), {"attention": "cudnn"}, "cudnn"),
         (textbook(softmax_type=jnp.float32), {}, "exact"),
         (textbook(scores_type=jnp.float32), {}, "exact"),
         (library, {}, "exact"),
-        (textbook(lambda ids: BEHIND > 0), {}, "exact"),
-        (textbook(fill=-50), {}, "exact"),
-        (textbook(documents), {}, "exact"),
-        (textbook(), {"features": 192}, "exact"),
+        (textbook(lambda ids: BEHIND > 0), {}, "flash"),
+        (textbook(fill=-50), {}, "flash"),
+        (textbook(documents), {}, "flash"),
+        (textbook(), {"features": 192}, "flash"),
         (textbook(), {"attention": "exact"}, "exact"),
-        (textbook(), {"failed_kernels": ("cudnn",)}, "exact"),
+        (textbook(), {"failed_kernels": ("cudnn",)}, "flash"),
+        (textbook(), {"failed_kernels": ("cudnn", "flash")}, "exact"),
         (library, {"attention": "cudnn"}, "cudnn"),
-        (textbook(documents), {"attention": "cudnn"}, "exact"),
+        (textbook(documents), {"attention": "cudnn"}, "flash"),
         (library, {"failed_kernels": ("exact",)}, "loop"),
         (library, {"target": "b200"}, "loop"),
         (textbook(), {"target": "v100"}, "loop"),
         (textbook(), {"dtype": "float32"}, "loop"),
-        (textbook(bias=-0.5), {}, "loop"),
+        (textbook(bias=-0.5), {}, "flash"),
+        (textbook(bias=-0.5), {"target": "a100"}, "loop"),
         (textbook(), {"attention": "loop"}, "loop"),
     ],
 )

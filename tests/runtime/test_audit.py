@@ -1,4 +1,4 @@
-"""The audit of a resumed run's earlier batches: the chain, the log, and the leader's part, with no process."""
+"""The recheck of a resumed run's earlier batches: the chain, the log, and the leader's part, with no process."""
 
 import itertools
 import random
@@ -7,12 +7,12 @@ import pytest
 
 from meshcut import commits
 from meshcut.commits.records import SlurmAllocation
-from meshcut.job.audit import OVERDUE_S, ChainAudit
 from meshcut.job.hashes import MOST_MARKS, Chain, DataRecord
+from meshcut.job.recheck import OVERDUE_S, ChainRecheck
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.audit import AuditRequest, take_up_audit
-from meshcut.runtime.protocol.coordinator.auditing import MACHINES_PATIENCE_S, Auditing
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
+from meshcut.runtime.protocol.coordinator.rechecking import MACHINES_PATIENCE_S, Rechecking
+from meshcut.runtime.protocol.recheck import RecheckRequest, take_up_recheck
 from meshcut.runtime.services.log_requests import answer
 from tests.commits.support import assert_holds_step, small_schema, start_run, write_step
 
@@ -25,18 +25,18 @@ def chain_of(last, first=1):
     return chain
 
 
-def audited(chain, changed=(), machines=3, seed=0):
-    """Runs an audit on machines that answer in any order, and lose a fifth of their ranges."""
-    audit, draw, out, now = ChainAudit(chain, chain.first - 1, 0), random.Random(seed), [], itertools.count()
-    while not (audit.has_passed or audit.changed):
-        while len(out) < machines and (steps := audit.hand_out(next(now))):
+def rechecked(chain, changed=(), machines=3, seed=0):
+    """Runs a recheck on machines that answer in any order, and lose a fifth of their ranges."""
+    recheck, draw, out, now = ChainRecheck(chain, chain.first - 1, 0), random.Random(seed), [], itertools.count()
+    while not (recheck.has_passed or recheck.changed):
+        while len(out) < machines and (steps := recheck.hand_out(next(now))):
             out.append(steps)
         first, last = steps = out.pop(draw.randrange(len(out)))
         if draw.random() < 0.2:
-            audit.take_back(steps)
+            recheck.take_back(steps)
         else:
-            audit.answer(first, [step + (step in changed) for step in range(first, last + 1)], draw.random())
-    return audit
+            recheck.answer(first, [step + (step in changed) for step in range(first, last + 1)], draw.random())
+    return recheck
 
 
 def test_the_hash_of_a_chain_is_the_one_that_released_versions_stored():
@@ -46,26 +46,26 @@ def test_the_hash_of_a_chain_is_the_one_that_released_versions_stored():
 @pytest.mark.parametrize(("first", "last"), [(1, 1), (1, 2), (1, 32), (1, 33), (7, 200)])
 def test_a_change_to_any_one_batch_is_found_and_placed_within_a_sixteenth_of_the_run(first, last):
     chain = chain_of(last, first)
-    assert audited(chain).has_passed and len(chain.marks) <= MOST_MARKS + 1
+    assert rechecked(chain).has_passed and len(chain.marks) <= MOST_MARKS + 1
     for step in range(first, last + 1):
-        low, high = audited(chain, {step}, seed=step).changed
+        low, high = rechecked(chain, {step}, seed=step).changed
         assert low <= step <= high and high - low < max((last - first + 1) / 16, 1)
 
 
 def test_a_chain_with_no_marks_is_checked_whole():
     chain = Chain(1, 50, chain_of(50).hash)
-    assert audited(chain).has_passed and audited(chain, {20}).changed == (1, 50)
+    assert rechecked(chain).has_passed and rechecked(chain, {20}).changed == (1, 50)
 
 
 def test_ranges_are_sized_by_time_and_one_that_is_overdue_is_repeated():
-    audit = ChainAudit(chain_of(1000), 0, 0)
+    recheck = ChainRecheck(chain_of(1000), 0, 0)
     sizes = []
-    while steps := audit.hand_out(0.0):
+    while steps := recheck.hand_out(0.0):
         sizes.append(size := steps[1] - steps[0] + 1)
         if steps[1] < 1000:
-            audit.answer(steps[0], range(steps[0], steps[1] + 1), size * 0.02)
+            recheck.answer(steps[0], range(steps[0], steps[1] + 1), size * 0.02)
     assert sizes[:5] == [1, 8, 64, 100, 100]
-    assert audit.hand_out(OVERDUE_S) == (1001 - sizes[-1], 1000) and not audit.hand_out(OVERDUE_S)
+    assert recheck.hand_out(OVERDUE_S) == (1001 - sizes[-1], 1000) and not recheck.hand_out(OVERDUE_S)
 
 
 class Run:
@@ -83,14 +83,14 @@ class Run:
 
     def request(self, **options):
         latest = self.log.latest
-        return AuditRequest(self.log.generation, latest and latest.step, **options)
+        return RecheckRequest(self.log.generation, latest and latest.step, **options)
 
     def lead(self, request):
         self.log.begin_generation("leader")
         self.effects = []
         self.queue = LogWriteQueue(self.effects)
-        self.auditing = Auditing(request, self.queue, self.effects)
-        self.auditing.begin(s.LogState(None, None, self.log.retained))
+        self.rechecking = Rechecking(request, self.queue, self.effects)
+        self.rechecking.begin(s.LogState(None, None, self.log.retained))
         self.write()
 
     def write(self):
@@ -98,25 +98,25 @@ class Run:
             self.queue.send(self.now)
             result = answer(self.log, self.effects.pop(), "leader")
             self.queue.answered()
-            self.auditing.recorded(self.now, result)
-            self.auditing.begin(result.log)
+            self.rechecking.recorded(self.now, result)
+            self.rechecking.begin(result.log)
         self.shards.collect(self.log.retained)
 
     def work(self, agent="a", changed=(), error=None):
         """Has a machine make one range, and returns the first step of that, or None if it is given none."""
-        if order := self.auditing.order_for(self.now, agent, may_begin=True):
+        if order := self.rechecking.order_for(self.now, agent, may_begin=True):
             batches = tuple(step + (step in changed) for step in range(order.first, order.last + 1))
-            assert self.auditing.hear(self.now, order.answer(agent, batches, 0.01, error))
+            assert self.rechecking.hear(self.now, order.answer(agent, batches, 0.01, error))
             self.write()
         return order and order.first
 
     def wait(self, seconds, agents=("a",), is_trained=False):
         self.now += seconds
-        self.auditing.tick(self.now, list(agents), is_trained, list(agents))
+        self.rechecking.tick(self.now, list(agents), is_trained, list(agents))
         self.write()
 
     def finish(self, changed=()):
-        while not self.auditing.failure and self.work(changed=changed):
+        while not self.rechecking.failure and self.work(changed=changed):
             pass
 
     @property
@@ -136,9 +136,9 @@ def run(tmp_path):
 def test_the_resumed_commit_is_kept_until_the_audit_has_passed(run):
     run.lead(run.request())
     run.commit(110, 120)
-    assert run.kept == [100, 120] and not run.auditing.is_over
+    assert run.kept == [100, 120] and not run.rechecking.is_over
     run.finish()
-    assert run.kept == [120] and run.auditing.is_over
+    assert run.kept == [120] and run.rechecking.is_over
 
 
 def test_commands_that_end_midway_leave_the_first_commit_held_and_each_checks_from_the_start(run):
@@ -150,8 +150,8 @@ def test_commands_that_end_midway_leave_the_first_commit_held_and_each_checks_fr
     assert run.kept == [100, 120, 130]
     run.lead(run.request())
     run.finish(changed={115})
-    assert "steps 113 to 120" in run.auditing.failure and "--from-step 100" in run.auditing.failure
-    assert run.kept == [100, 130] and not run.auditing.is_over
+    assert "steps 113 to 120" in run.rechecking.failure and "--from-step 100" in run.rechecking.failure
+    assert run.kept == [100, 130] and not run.rechecking.is_over
 
 
 @pytest.mark.parametrize("changed", [50, 105, 115, 125, None])
@@ -162,40 +162,40 @@ def test_chains_that_began_on_other_meshes_are_all_checked_until_an_audit_has_pa
     run.lead(run.request())
     assert run.kept == [100, 110, 120, 130]
     run.finish(changed={changed})
-    assert "--from-step 100" in run.auditing.failure if changed else run.auditing.is_over and run.kept == [130]
+    assert "--from-step 100" in run.rechecking.failure if changed else run.rechecking.is_over and run.kept == [130]
 
 
 def test_going_back_to_the_held_commit_audits_only_up_to_there(run):
     run.lead(run.request())
     run.work(), run.wait(60), run.commit(110)
-    request = AuditRequest(run.log.generation, 100)
+    request = RecheckRequest(run.log.generation, 100)
     run.log.record_run(run.log.run, back_to_step=100)
     run.log.roll_back()
     run.lead(request)
     run.finish(changed={105})
-    assert run.auditing.is_over and run.kept == [100]
+    assert run.rechecking.is_over and run.kept == [100]
 
 
 def test_going_back_to_the_start_or_allowing_other_data_releases_the_commit(run):
     run.lead(run.request())
     run.commit(110)
     run.lead(run.request(is_waived=True))
-    assert run.auditing.is_over and run.kept == [110]
+    assert run.rechecking.is_over and run.kept == [110]
     run.lead(run.request())
     run.log.begin_generation("leader", back_to_step=0)
-    assert take_up_audit(run.log, run.request()) is None and not run.kept
+    assert take_up_recheck(run.log, run.request()) is None and not run.kept
 
 
 @pytest.mark.parametrize("is_resume", [True, False], ids=["started with it", "started with the run"])
 def test_a_standby_goes_on_with_the_leaders_audit_and_does_not_repeat_one_that_has_passed(run, is_resume):
-    standbys = run.request() if is_resume else AuditRequest(0)
+    standbys = run.request() if is_resume else RecheckRequest(0)
     run.lead(run.request())
     run.work(), run.work(), run.wait(60), run.commit(110)
     run.lead(standbys)
     assert run.work() == 10
     run.finish()
     run.lead(standbys)
-    assert run.auditing.is_over and not run.work()
+    assert run.rechecking.is_over and not run.work()
 
 
 def test_a_standby_that_started_after_the_audit_began_runs_its_own(run):
@@ -209,7 +209,7 @@ def test_a_requeued_job_gets_through_an_audit_that_outlasts_every_allocation(run
     for restarts in itertools.count():
         run.lead(run.request(allocation=SlurmAllocation("7", str(restarts))))
         run.work(), run.work(), run.wait(60)
-        if run.auditing.is_over:
+        if run.rechecking.is_over:
             break
         run.commit(101 + restarts)
     assert restarts == 12 and run.kept == [112]
@@ -225,27 +225,27 @@ def test_any_other_command_in_slurm_checks_from_the_start(run, allocation):
 
 def test_the_range_of_a_machine_that_is_lost_or_lacks_the_data_goes_to_another(run):
     run.lead(run.request())
-    assert run.auditing.order_for(0, "lost", may_begin=True).first == 1
+    assert run.rechecking.order_for(0, "lost", may_begin=True).first == 1
     for _ in range(5):
         run.work("b", error="no such file")
         run.wait(5, agents="ab")
-    assert not run.work("b") and not run.auditing.failure
+    assert not run.work("b") and not run.rechecking.failure
     run.finish()
-    assert run.auditing.is_over
+    assert run.rechecking.is_over
 
 
 def test_the_run_fails_once_no_machine_can_make_an_earlier_batch(run):
     run.lead(run.request())
     for _ in range(3):
-        assert not run.auditing.failure
+        assert not run.rechecking.failure
         run.work(error="no such file")
         run.wait(5)
-    assert "no such file" in run.auditing.failure and run.log.audit.is_open
+    assert "no such file" in run.rechecking.failure and run.log.recheck.is_open
 
 
 def test_the_audit_of_a_finished_run_does_not_wait_for_machines_for_ever(run):
     run.lead(run.request())
     run.wait(MACHINES_PATIENCE_S, agents=())
-    assert not run.auditing.lacks_machines
+    assert not run.rechecking.lacks_machines
     run.wait(MACHINES_PATIENCE_S, agents=(), is_trained=True)
-    assert run.auditing.lacks_machines and not run.auditing.is_over
+    assert run.rechecking.lacks_machines and not run.rechecking.is_over

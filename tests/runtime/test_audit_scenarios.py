@@ -1,4 +1,4 @@
-"""The audit finds a changed batch whatever has changed it, and on local disks and under a standby too."""
+"""The recheck finds a changed batch whatever has changed it, and on local disks and under a standby too."""
 
 import importlib.util
 import shutil

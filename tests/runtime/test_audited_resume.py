@@ -68,7 +68,7 @@ def kept(tmp_path) -> list[int]:
 
 
 def held_up(tmp_path, start, steps, *flags, **variables) -> Command:
-    """Returns a command that has committed its last step, and whose audit waits in batch 20."""
+    """Returns a command that has committed its last step, and whose recheck waits in batch 20."""
     (tmp_path / "hold").touch()
     (tmp_path / "maker").unlink()
     run = start(steps, *flags, **variables)
@@ -103,11 +103,11 @@ def test_the_commit_is_held_through_a_stop_and_a_kill_and_a_finished_run_is_audi
     assert kept(tmp_path) == [60] and SubmittedRun(str(tmp_path / "run"), 60, None, None).is_done()
 
 
-@pytest.mark.parametrize("victim", ["auditor", "coordinator_started", "agent_started", "worker_started"])
+@pytest.mark.parametrize("victim", ["rechecker", "coordinator_started", "agent_started", "worker_started"])
 def test_the_audit_outlives_any_process_and_the_step_deadline(tmp_path, start, victim):
     run = held_up(tmp_path, start, 50, "--step-deadline=3", SHIFT=1)
-    os.kill(int((tmp_path / "maker").read_text()) if victim == "auditor" else run.pid(victim), signal.SIGKILL)
-    if victim == "auditor":
+    os.kill(int((tmp_path / "maker").read_text()) if victim == "rechecker" else run.pid(victim), signal.SIGKILL)
+    if victim == "rechecker":
         with pytest.raises(Exception, match="timeout"):
             run.process.wait(5)
         assert not run.events("abort")

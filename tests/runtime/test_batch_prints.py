@@ -18,7 +18,7 @@ def test_a_print_that_nobody_reads_does_not_end_the_run(tmp_path):
     reading, writing = os.pipe()
     os.close(reading)
     with open(writing, "w") as unread:
-        for steps in ("3", "4"):  # The second command audits the first's batches.
+        for steps in ("3", "4"):  # The second command rechecks the first's batches.
             words = "train", job, "--mesh", "data=1", "--steps", steps, "--run-dir", tmp_path / "run"
             subprocess.run(
                 [Path(sys.executable).with_name("meshcut"), *words], stdout=unread, stderr=unread, check=True

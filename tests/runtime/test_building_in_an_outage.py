@@ -1,4 +1,4 @@
-"""A loader or an auditor that starts while the corpus's store is away waits for it."""
+"""A loader or a rechecker that starts while the corpus's store is away waits for it."""
 
 import pytest
 

@@ -63,10 +63,10 @@ def test_commits_of_a_failed_audit_are_not_exported_until_the_change_is_accepted
     (run := Run(run_dir := tmp_path / "run")).commit(100)
     run.lead(run.request())
     run.commit(110)
-    with pytest.warns(UserWarning, match="audit has yet to confirm"):
+    with pytest.warns(UserWarning, match="recheck has yet to confirm"):
         meshcut.export(run_dir, out := tmp_path / "out.safetensors")
     run.finish(changed={50})
-    for _ in range(2):  # Another command's audit, which has only begun, does not clear them.
+    for _ in range(2):  # Another command's recheck, which has only begun, does not clear them.
         with pytest.raises(meshcut.BadInput, match="Name step 100"):
             meshcut.export(run_dir, out)
         run.lead(run.request())

@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from checker.processes import family, send_signal
 from tests.runtime.commands import RANKS, eventually, is_gone, train
 
 pytestmark = pytest.mark.processes
@@ -170,8 +171,9 @@ def test_the_decoder_ends_the_same_after_faults_at_random_moments(tmp_path):
             for _ in range(3):
                 time.sleep(chance.uniform(0, 0.15))
                 number = signal.SIGSTOP if burst == 4 else signal.SIGKILL
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(run.pid("worker_started", rank=chance.randrange(8)), number)
+                pid = run.pid("worker_started", rank=chance.randrange(8))
+                if pid in family(run.process.pid):  # The id of one that was just killed may be another test's by now.
+                    send_signal([pid], number)
             run.await_event("resume", began_at)  # A commit is no sign of recovery: a finished save survives the fault.
         run.await_event("commit", time.time() + 1)
         run.process.terminate()

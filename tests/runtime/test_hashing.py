@@ -13,6 +13,7 @@ from meshcut.commits import digest
 from meshcut.data import Rows
 from meshcut.data.cursor import Form, Place, Reached, Standing
 from meshcut.job import hashing
+from meshcut.job.frontend import Frontend
 from meshcut.runtime.loader.block_files import block_of
 from meshcut.runtime.protocol.batch_hashes import BatchHashes, BatchHistory
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
@@ -62,7 +63,7 @@ def job_of(table, name="x", is_lazy=True):
     def batch(number):
         return {name: Rows((3,), "int32", table[number].__getitem__) if is_lazy else table[number]}
 
-    return types.SimpleNamespace(batch=batch)
+    return types.SimpleNamespace(batch=batch, frontend=Frontend())
 
 
 @pytest.mark.parametrize("is_lazy", [True, False])

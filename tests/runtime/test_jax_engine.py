@@ -1,9 +1,11 @@
 """`--engine jax`: the same plan, commits and abort promise, with collectives on Gloo."""
 
 import ctypes
+import itertools
 import os
 import signal
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -13,11 +15,13 @@ import pytest
 from jax.sharding import PartitionSpec as P
 
 from checker.lab import shim
+from meshcut import _gloo
+from meshcut.backends.jax.monitors.paused_threads import PausedThreads
 from meshcut.compiler import Options, compile_function
 from meshcut.runtime import LocalPool
 from meshcut.runtime.protocol import Timing
-from meshcut.system.threads import thread_states
-from tests.runtime.commands import RANKS, eventually, is_gone, train
+from meshcut.system.threads import is_runnable, thread_states
+from tests.runtime.commands import PATIENCE_S, RANKS, eventually, is_gone, train
 from tests.runtime.test_cluster import Lab, ranks_on
 from tests.runtime.test_faults import PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_THREADS, strike
 from tests.runtime.test_pool_aborts import in_workers  # noqa: F401
@@ -30,6 +34,15 @@ PTRACE_CONT = 7
 FUTEX_CALLS = ("202", "98")
 """The number of that system call on x86-64 and on Arm."""
 FUTEX_WAITS = (0, 9)
+GATHERING_JOB = """
+import jax.numpy as jnp, numpy as np, meshcut
+from jax.sharding import PartitionSpec as P
+
+def build(mesh):
+    init = lambda key: dict.fromkeys(["rows", "all"], jnp.ones((4, 4_000_000)))
+    step = lambda state, _: (dict.fromkeys(state, state["rows"]), {})
+    return meshcut.Job(mesh, init, np.float32, step, {"rows": P("data"), "all": P()})
+"""
 
 
 @pytest.fixture(scope="module")
@@ -65,19 +78,53 @@ def test_losing_a_worker_and_then_the_one_that_hosts_jaxs_service(tmp_path, slow
         assert len(run.events("resume")) == 2
 
 
-@pytest.mark.xfail(strict=False, raises=psutil.NoSuchProcess, reason="A survivor is sometimes replaced all the same.")
-def test_workers_outlive_aborts_without_gaining_threads_or_files(tmp_path, slowly, hurry, on_jax, in_workers):  # noqa: F811
-    in_workers(  # On a busy machine a worker may be replaced for being slow, which is not what this is about.
+def test_a_thread_that_only_lacked_a_core_is_not_taken_for_blocked(monkeypatch):
+    sleeper = threading.Thread(target=(woken := threading.Event()).wait)
+    sleeper.start()
+    eventually(lambda: not is_runnable(sleeper.native_id))
+    overdue = iter([[sleeper.native_id]] * 2)
+    monkeypatch.setattr(_gloo, "overdue_threads", lambda: next(overdue, []))
+    is_late_one_blocked = PausedThreads().stays_paused(PATIENCE_S)
+    overdue = itertools.repeat([sleeper.native_id])
+    is_sleeper_blocked = PausedThreads().stays_paused(0.1)
+    woken.set()
+    assert is_sleeper_blocked and not is_late_one_blocked
+
+
+@pytest.fixture
+def patient_workers(in_workers):  # noqa: F811
+    """On a busy machine a worker may be replaced for being slow. These are not, and say why if they are replaced."""
+    in_workers(
         "import meshcut.backends.jax.device as d, meshcut.runtime.worker.agent_link as a\n"
-        "d.LEAVE_WITHIN_S = a.RESTART_GRACE_S = 60"
+        "d.LEAVE_WITHIN_S = a.RESTART_GRACE_S = 60\n"
+        "import meshcut.support.logs as logs; logs.show_logs('INFO')"
     )
+
+
+def test_workers_outlive_an_abort_in_the_middle_of_a_message(tmp_path, patient_workers):
+    """Gloo never ends the wait for such a message. This job is nearly always receiving one."""
+    (job := tmp_path / "gathering.py").write_text(GATHERING_JOB)
+    with train(tmp_path / "run", *JAX, job=job, mesh="data=4", steps=10**6) as run:
+        for turn in range(10):
+            run.await_event("step", time.time())
+            time.sleep(0.011 * turn)
+            run.await_event("resume", strike(run.pid("worker_started", rank=3), signal.SIGKILL))
+        assert len({event["pid"] for event in run.events("worker_started") if event["rank"] < 3}) == 3
+
+
+def loader_stacks(process: psutil.Process) -> int:
+    """Counts the mappings of native/cpu_kernels/stacks.cc, which are 64 MiB less their guard."""
+    return sum(each.size == (64 << 20) - (64 << 10) for each in process.memory_maps(grouped=False))
+
+
+def test_workers_outlive_aborts_and_gain_no_thread_file_or_stack(tmp_path, slowly, hurry, on_jax, patient_workers):
     with train(tmp_path / "run", *JAX, *slowly) as run:
         run.await_event("commit")
         survivors, held = [psutil.Process(run.pid("worker_started", rank=rank)) for rank in (0, 1)], []
         for rank in (2, 3, 2, 3, 2):
             run.await_recovery(strike(run.pid("worker_started", rank=rank), signal.SIGKILL))
             run.await_event("commit", time.time())
-            held.append(np.array([(each.num_threads(), each.num_fds()) for each in survivors]))
+            held.append(np.array([(each.num_threads(), each.num_fds(), loader_stacks(each)) for each in survivors]))
         assert (np.minimum(*held[-2:]) <= np.maximum(*held[:2]) + 2).all(), held
         hurry.touch()
         assert run.result()["state_digest"] == on_jax["state_digest"]

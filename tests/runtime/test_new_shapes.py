@@ -102,18 +102,20 @@ def test_a_new_shape_does_not_get_a_constant_that_has_changed_since_the_start(tm
             run.step(np.ones(4))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the first shapes are traced again.")
-def test_a_constant_that_only_later_shapes_read_may_not_change_either(tmp_path):
+def test_a_variable_that_only_later_shapes_read_is_taken_as_jax_jit_takes_it(tmp_path):
     gain = [2]
 
     def step(total, x):
-        return total + (gain[0] if len(x) > 2 else 1) * x.sum(), {}
+        total += (gain[0] if len(x) > 2 else 1) * x.sum()
+        return total, {"total": total}
 
-    with meshcut.open(meshcut.Job({"a": 1}, lambda key: 0.0, lambda _: np.ones(2), step), run_dir=tmp_path) as run:
-        run.step(np.ones(3))
-        gain[0] = 30
-        with pytest.raises(meshcut.BadInput):
-            run.step(np.ones(4))
+    on_one_device, total = jax.jit(step), np.float32(0)
+    job = meshcut.Job({"a": 1}, lambda key: np.float32(0), lambda _: np.ones(2), step)
+    with meshcut.open(job, run_dir=tmp_path) as run:
+        for length in (2, 3, 4, 3, 5):
+            total, _ = on_one_device(total, np.ones(length))
+            assert run.step(np.ones(length))["total"] == total
+            gain[0] += 10
 
 
 def test_a_resume_under_another_cap_has_the_same_bits(tmp_path):

@@ -64,7 +64,7 @@ def rows_after_the_commit(command) -> list[int]:
 @pytest.mark.parametrize(("release", "kind", "rows"), CASES, ids=[f"{case[0]}-{case[1]}" for case in CASES])
 def test_an_old_run_goes_on_with_its_next_example(release, kind, rows, tmp_path):
     run_dir = unpacked(release, kind, tmp_path)
-    if release == "0.2.0":  # The second command finds the cursor that the first has made, and audits from it.
+    if release == "0.2.0":  # The second command finds the cursor that the first has made, and rechecks from it.
         rows_after_the_commit(resume(run_dir, steps=7))
     assert rows_after_the_commit(resume(run_dir)) == rows
 

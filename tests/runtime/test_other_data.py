@@ -146,7 +146,7 @@ def test_machines_whose_numpy_rounds_differently_train_together(tmp_path, start)
     with second_machine(tmp_path, tmp_path / "data", older) as flags:
         (run := start(*flags, steps=3, kind="exp")).result()
     assert ["only some machines" in event["reason"] for event in run.events("failure")] == [True]
-    (resumed := start(steps=5, kind="exp")).result()  # The newer machine alone, which audits the earlier batches.
+    (resumed := start(steps=5, kind="exp")).result()  # The newer machine alone, which rechecks the earlier batches.
     assert len(resumed.events("failure")) == 1
 
 

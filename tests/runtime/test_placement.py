@@ -85,7 +85,7 @@ def test_a_machine_that_was_blamed_keeps_a_rank_if_it_has_the_only_other_domain(
         last = membership.hear(0, Status(name, name, 1, failure_domain=domain))
     membership.assign()
     assert not membership.spares_for([last], committed=1)
-    membership.hand_over([last], [], committed=1)
+    membership.reassign([last], [], committed=1)
     membership.assign()
     assert last.ranks and not membership.is_short
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import functools
+import itertools
 import os
 import subprocess
 import threading
@@ -203,6 +204,26 @@ def test_a_service_that_ended_just_before_it_was_told_something_is_replaced_unle
         service.stop()
         next(supervise([service], Signals(), Timing()))
         assert (service.done, len(started)) == (last_word, 1 if last_word else 2)
+
+
+@pytest.mark.parametrize(("asleep_every", "replaced_at_s"), [(1, 6), (20, 60.5)])
+def test_a_silent_service_that_only_lacks_a_core_has_longer_although_it_sleeps_at_times(
+    monkeypatch, asleep_every, replaced_at_s
+):
+    started, looks = [], itertools.count(1)
+
+    def start(module: str, fds: list[int]) -> subprocess.Popen:
+        started.append(subprocess.Popen(["sleep", "600"], pass_fds=fds))
+        return started[-1]
+
+    monkeypatch.setattr(processes, "start_module", start)
+    monkeypatch.setattr(processes, "activity", lambda _: (next(looks) % asleep_every != 0, 0.0))
+    with contextlib.closing(Supervised("coordinator")) as service:
+        silent_s = 0.0
+        while len(started) == 1:
+            service.check(awake_s=0.5, silence_s=5.5)
+            silent_s += 0.5
+    assert silent_s == replaced_at_s
 
 
 def test_a_coordinator_cannot_lead_a_run_that_another_command_has_changed(tmp_path):

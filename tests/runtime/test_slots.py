@@ -1,11 +1,14 @@
 """Slots with real processes and files. tests/simulation/test_slots.py has the protocol's cases."""
 
+import asyncio
+import contextlib
 import functools
 import itertools
 import mmap
 import os
 import signal
 import time
+from collections.abc import Callable
 from unittest.mock import Mock
 
 import ml_dtypes
@@ -13,11 +16,16 @@ import numpy as np
 import pytest
 
 import meshcut
+from meshcut import rpc
+from meshcut.commits import Save
+from meshcut.rpc import bulk
 from meshcut.runtime import read_events
-from meshcut.runtime.protocol.messages import Slot
+from meshcut.runtime.config import Network
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.messages import FetchCopy, Slot, SlotCopy
 from meshcut.runtime.services.children import _free
-from meshcut.runtime.services.slots import OTHER_BYTES, expected_fill_s
-from meshcut.runtime.worker.slots import SlotLost, SlotWriter, hash_blocks, read_slot
+from meshcut.runtime.services.slots import OTHER_BYTES, SlotExchange, expected_copy_cost, expected_fill_s
+from meshcut.runtime.worker.slots import LARGE_SLOT_BYTES, SlotLost, SlotWriter, hash_blocks, read_slot
 from meshcut.system.memory import limits_of
 from meshcut.system.processes import MemoryFile, memory_bytes
 from tests.runtime import job
@@ -83,6 +91,24 @@ def test_each_slot_gives_back_its_state_and_has_the_hash_that_a_repeated_step_ha
         assert slot.hash == hash_blocks(state(index))
 
 
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_a_large_slot_gets_its_memory_in_the_background_unless_it_is_given_up(is_given_up):
+    file, blocks = MemoryFile("slots"), [np.arange(LARGE_SLOT_BYTES // 2, dtype=np.uint32)]
+    with contextlib.closing(file):
+        writer = SlotWriter(file.path, blocks)
+        writer.prepare(0)
+        if is_given_up:
+            writer.give_up()
+            with pytest.raises(OSError, match="no room"):
+                writer.allocate(0)
+            assert os.stat(file.path).st_blocks == 0
+            return
+        eventually(lambda: 512 * os.stat(file.path).st_blocks >= blocks[0].nbytes)
+        writer.prepare(1)
+        writer.allocate(1)
+        assert writer.fill(1, blocks).hash == hash_blocks(blocks)
+
+
 def test_a_slot_that_is_torn_stale_short_or_gone_is_refused(filled):
     first, second = filled
     with pytest.raises(SlotLost, match="hash"):
@@ -144,6 +170,56 @@ def test_the_plan_counts_slots_only_where_the_cap_has_room_and_is_the_same_plan_
     assert free.slot_bytes > 2 * sum(leaf.block_bytes for leaf in free.compiled.bundle.state)
     assert (exact.slot_bytes, short.slot_bytes) == (free.slot_bytes, 0)
     assert (short.plan_hash, short.peak_bytes) == (free.plan_hash, free.peak_bytes)
+
+
+@pytest.mark.parametrize("size", [5, bulk.RECORD_BYTES, 3 * bulk.RECORD_BYTES + 7])
+def test_a_copy_passes_from_a_partner_to_a_spare_and_one_that_cannot_be_had_gets_no_label(size):
+    states = [[np.random.default_rng(rank).integers(256, size=size, dtype=np.uint8)] for rank in range(2)]
+    files, copy = [MemoryFile("slots") for _ in states], SlotCopy(Save(1, 5), (0, 1))
+    own = [
+        Slot(file.path, 1, writer_for(file, state).fill(1, state).hash)
+        for file, state in zip(files, states, strict=True)
+    ]
+    setup = Mock(secret=rpc.Secret.generate())
+
+    async def machine(held: dict) -> tuple[rpc.Address, Callable]:
+        answers = asyncio.Queue()
+        service = Mock(spawn=asyncio.create_task, feed=answers.put_nowait)
+        exchange = SlotExchange(setup, Network(), service, lambda wanted: held.get(wanted, ()))
+        exchange.follow(Mock(state=[Mock(block_bytes=size)]))
+
+        async def ask(effect):
+            exchange.perform(effect)
+            return await answers.get()
+
+        return (await ask(s.ServeSlots())).address, ask
+
+    async def play() -> None:
+        on_partner = {}
+        (ward, _), (partner, ask_partner), (_, ask_spare) = [
+            await machine(each) for each in ({copy: own}, on_partner, {})
+        ]
+        assert not (await ask_spare(s.FetchSlots(FetchCopy(copy, partner), 0))).slots
+        on_partner[copy] = (await ask_partner(s.FetchSlots(FetchCopy(copy, ward), 0))).slots
+        on_spare = (await ask_spare(s.FetchSlots(FetchCopy(copy, partner), 1))).slots
+        for slot, state in zip(on_spare, states, strict=True):
+            read_slot(slot, blocks := [np.ndarray(size, np.uint8, mmap.mmap(-1, size))])
+            assert np.array_equal(blocks[0], state[0])
+        os.ftruncate(files[1].fd, 0)
+        assert not (await ask_partner(s.FetchSlots(FetchCopy(copy, ward), 1))).slots
+
+    asyncio.run(play())
+
+
+def test_copies_get_only_half_of_a_machines_spare_memory_and_no_port_that_a_worker_needs():
+    target = Mock(between=Mock(bytes_per_s=1e9), devices_per_machine=1, accelerator=None)
+    bundle = Mock(
+        process_bytes=1000, slot_bytes=256, state=[Mock(block_bytes=128)], machine_sent_bytes=100, target=target
+    )
+    room_bytes = OTHER_BYTES + 4 * (1000 + 3 * 256)
+    assert expected_copy_cost(bundle, 4, room_bytes, Network(ports=(9000, 9007))).link_s == 100 / 1e9
+    assert expected_copy_cost(bundle, 4, room_bytes - 1, Network()) is None
+    assert expected_copy_cost(bundle, 4, room_bytes, Network(ports=(9000, 9006))) is None
 
 
 def test_a_machine_without_room_has_no_slots():

@@ -245,14 +245,14 @@ def test_an_audit_that_outlasts_its_allocation_goes_on_in_the_next(slurm, tmp_pa
     meshcut_json("train", file, *flags, "--steps", 40, "--run-dir", tmp_path / "run")
     (tmp_path / "hold").touch()
     job = Submitted(slurm, tmp_path / "run", *flags, steps=50, job=file)
-    eventually(lambda: (log := open_log(job.run_dir)).latest.step == 50 and log.audit.checked > 1)
+    eventually(lambda: (log := open_log(job.run_dir)).latest.step == 50 and log.recheck.checked > 1)
     slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=2")
     eventually(lambda: "CANCELLED AT" in job.output and job.state != "SIGNALING")
     job.await_requeue()
-    checked, requeued_at = open_log(job.run_dir).audit.checked, time.time()
+    checked, requeued_at = open_log(job.run_dir).recheck.checked, time.time()
     (tmp_path / "hold").unlink()
     slurm.run("scontrol", "update", f"JobId={job.job}", "TimeLimit=60")
-    assert job.result()["committed_step"] == 50 and not open_log(job.run_dir).audit.is_open
+    assert job.result()["committed_step"] == 50 and not open_log(job.run_dir).recheck.is_open
     assert [event["checked"] for event in job.events("data_check", requeued_at)] == [checked, 50]
 
 

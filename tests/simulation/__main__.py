@@ -43,7 +43,14 @@ from tests.simulation.schedules import (
     play_spares_seed,
     play_stall_seed,
 )
-from tests.simulation.slots import draw_driven_slots, draw_slots, play_driven_slots_seed, play_slots_seed
+from tests.simulation.slots import (
+    draw_driven_slots,
+    draw_partners,
+    draw_slots,
+    play_driven_slots_seed,
+    play_partners_seed,
+    play_slots_seed,
+)
 from tests.simulation.stops import draw_stops, play_stop_seed
 
 BATCH = 50
@@ -59,6 +66,7 @@ KINDS = {
     "drains": (draw_drains, play_drain_seed),
     "spares": (draw_spares, play_spares_seed),
     "slots": (draw_slots, play_slots_seed),
+    "partners": (draw_partners, play_partners_seed),
     "driven-slots": (draw_driven_slots, play_driven_slots_seed),
     "stops": (draw_stops, play_stop_seed),
     "resizing": (draw_resizing, play_resizing_seed),
@@ -151,6 +159,7 @@ if __name__ == "__main__":
     additions |= {"spares": "spares, and an outage of all the machines that have the copies"}
     additions |= {"stops": "a signal that ends the run or hands it over"}
     additions |= {"slots": "slots to most other kinds, which are sometimes torn, stale, mixed or missing"}
+    additions |= {"partners": "such slots, their copies on partners, and machines that are lost"}
     additions |= {"driven-slots": "a caller and such slots"}
     for name, added in additions.items():
         parser.add_argument(f"--{name}", dest="kind", action="store_const", const=name, help=f"add {added}")

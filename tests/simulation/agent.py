@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 FORK_S = 0.02
 FETCH_S = 0.05
+TRANSFER_SILENCE_S = 2.0
 BATCHES_AHEAD = 8
 
 
@@ -52,6 +53,8 @@ class AgentProcess(Process):
         self.copies = Copies(self, Address(machine.name, number)) if self.world.setup.copies else None
         self.slot_files: dict[str, dict[int, int]] = {}
         """What each worker's slots hold."""
+        self.copy_files: dict[str, dict[int, int]] = {}
+        """The same for its copies of another machine's."""
         self.is_being_replaced = False
         """Whether its disk is deleted once it has left, unless it says that the disk must be kept."""
         self._connections: dict[int, Connection] = {}
@@ -73,7 +76,11 @@ class AgentProcess(Process):
                 self.hear(connection, None)
             else:
                 connection.silent_s += self.world.setup.tick_s
-        self.feed(s.MachineProbed(self.disk_call_s, self.machine.stolen * self.world.setup.tick_s))
+        self.feed(
+            s.MachineProbed(
+                self.disk_call_s, self.machine.stolen * self.world.setup.tick_s, self.world.setup.idle_cores
+            )
+        )
         self.feed(s.Tick())
         if self.desk:
             self.desk.keep_connected()
@@ -121,6 +128,12 @@ class AgentProcess(Process):
                 child.kill()
             case s.FreeSlots(file):
                 del self.slot_files[file]
+            case s.FreeCopies():
+                self.copy_files = {}
+            case s.ServeSlots():
+                self.later(FORK_S, self.feed, s.SlotsServed(Address(self.name, 0)))
+            case s.FetchSlots(order, index):
+                self._fetch_slots(order, index)
             case s.Record(name, fields):
                 self.world.record(name, fields)
             case s.FetchProgram(index) if self.machine.blocked_stage != "fetch":
@@ -128,7 +141,7 @@ class AgentProcess(Process):
                 setup, directory = self.world.setup, self.machine.directory
                 program, last_step = self.world.program_of(index)
                 fetched = s.ProgramFetched(program, BATCHES_AHEAD, last_step, address, setup.step_deadline_s, directory)
-                fetched = replace(fetched, fill_s=setup.fill_s)
+                fetched = replace(fetched, fill_s=setup.fill_s, copy_cost=setup.copy_s and s.CopyCost(*setup.copy_cost))
                 if self.desk:
                     fetched = replace(fetched, last_step=NO_LAST_STEP, has_caller=True)
                 self.later(FETCH_S, self.feed, fetched)
@@ -145,6 +158,32 @@ class AgentProcess(Process):
                 self.world.agent_quit(self, effect)
             case s.Replicate() | s.Heal() | s.Collect() | s.Discard() | s.HandOver() if self.copies:
                 self.start_thread(self.copies.tend, effect)
+
+    def bits_in(self, slot: m.Slot) -> int | None:
+        return (self.slot_files | self.copy_files).get(slot.file, {}).get(slot.index)
+
+    def _fetch_slots(self, order: m.FetchCopy, index: int) -> None:
+        """The place is torn from the start. It gets what the source holds at the end, under the first hashes."""
+        source = self.world.machines[order.address.host.partition("/")[0]].agent
+
+        def is_reachable() -> bool:
+            is_there = source and source.alive and not source.pauses and source.name == order.address.host
+            return bool(is_there) and self.world.network.connects(self.machine.name, source.machine.name)
+
+        def end() -> None:
+            if not (slots and is_reachable()):
+                return self.later(TRANSFER_SILENCE_S * bool(slots), self.feed, s.CopyFetched(order.copy, ()))
+            for name, slot in zip(names, slots, strict=True):
+                self.copy_files[name][index] = source.bits_in(slot) or 0
+            copied = tuple(m.Slot(name, index, slot.hash) for name, slot in zip(names, slots, strict=True))
+            self.feed(s.CopyFetched(order.copy, copied))
+
+        slots = source.core.find_slots(order.copy) if is_reachable() else ()
+        names = [f"copy {position}" for position in range(len(order.copy.ranks))]
+        self.world.oracle.fetches_copy(self, order.copy)
+        for name in names:
+            self.copy_files.setdefault(name, {})[index] = -1
+        self.later(self.world.setup.copy_s * self.world.random.uniform(0.5, 1.5), end)
 
     def _fetch_addition(self, wish: s.FetchAdditionFor) -> None:
         """Looks until the coordinator can be reached and its command has compiled the function."""

@@ -43,10 +43,6 @@ class GenerationOver(Exception):
     """Raised in a worker's compute thread when its generation has been aborted."""
 
 
-def _casts_doubt(fault: m.Fault) -> bool:
-    return fault.cause in (m.Cause.DIVERGENCE, m.Cause.CORRUPTION) or "has diverged" in fault.reason
-
-
 class ChildProcess(Process):
     """A child of an agent, which sends heartbeats."""
 
@@ -178,6 +174,7 @@ class WorkerProcess(ChildProcess):
         super().__init__(agent, number)
         self.lease = WorkerLease(self.world.timing)
         self.rank: int | None = None
+        self.expected_rank: int | None = None
         self.diverges = False
         """Whether it will leave out its message in its next step."""
         self._joined_at = self._alarm_at = 0.0
@@ -218,11 +215,14 @@ class WorkerProcess(ChildProcess):
         super().tick()
 
     def receive(self, message: m.ToWorker) -> None:
+        if isinstance(message, m.Expect):
+            self.expected_rank = message.rank
+            return
         if isinstance(message, m.Join):
             self.rank, self._joined_at = message.rank, self.kernel.now
             self.world.oracle.joined(self, message)
-        if isinstance(message, m.Abort) and _casts_doubt(message.fault):
-            self.world.oracle.doubted(message.generation)
+        if isinstance(message, m.Abort):
+            self.world.oracle.worker_heard(self.agent, message)
         if isinstance(message, m.AdditionReady):
             self.take_addition(message)
         elif not isinstance(message, m.Load):
@@ -353,7 +353,7 @@ class WorkerProcess(ChildProcess):
     def _rescue(self, generation: int, slot: m.Slot) -> int:
         self._wait(lambda: not self._saving, generation)
         self._snapshot_of = self._expected = None
-        if self.agent.slot_files.get(slot.file, {}).get(slot.index) != slot.hash:
+        if self.agent.bits_in(slot) != slot.hash:
             self.world.oracle.lost_slot(self.lease.holds(generation))
             raise SlotLost("fails its hash")
         return slot.hash

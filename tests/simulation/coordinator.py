@@ -54,7 +54,13 @@ class CoordinatorProcess(Process):
             self._perform(self._handle(event))
 
     def _handle(self, event) -> list[s.Effect]:
-        return self.core.handle(self.clock.read(), event)
+        if isinstance(event, m.Status):
+            self.world.oracle.coordinator_heard(self, event.joined, event.fault)
+        effects = self.core.handle(self.clock.read(), event)
+        for effect in effects:
+            if isinstance(effect, s.ToAgent) and isinstance(effect.message, m.Assignment):
+                self.world.oracle.assigned(self, effect.message)
+        return effects
 
     def _perform(self, effects: list[s.Effect]) -> None:
         for effect in effects:

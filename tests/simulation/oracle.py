@@ -17,6 +17,7 @@ from tests.simulation import arithmetic
 if TYPE_CHECKING:
     from tests.simulation.agent import AgentProcess
     from tests.simulation.children import WorkerProcess
+    from tests.simulation.coordinator import CoordinatorProcess
     from tests.simulation.world import Machine, World
 
 ABORT_WITHIN_S = 10.0
@@ -30,6 +31,10 @@ class Violation(AssertionError):
     def __init__(self, promise: str, detail: str) -> None:
         super().__init__(f"{promise}: {detail}")
         self.promise = promise
+
+
+def _casts_doubt(fault: m.Fault) -> bool:
+    return fault.cause in (m.Cause.DIVERGENCE, m.Cause.CORRUPTION) or "has diverged" in fault.reason
 
 
 def _entry(backend, index: int) -> entries.Entry:
@@ -62,7 +67,10 @@ class Oracle:
         self._policies: dict[int, Policy] = {}
         self.rescues: dict[int, int] = {}
         """The step of each generation that has begun from slots."""
-        self._doubted_generations: set[int] = set()
+        self._agents_doubts: set[tuple[int, AgentProcess]] = set()
+        self._coordinators_doubts: set[tuple[int, CoordinatorProcess]] = set()
+        """Who has heard of a fault after which no state of a generation can be trusted."""
+        self._last_started: dict[CoordinatorProcess, int] = {}
         self._last_reported, self._has_one_leader = 0, world.setup.num_coordinators == 1
         self._kept: list[Save] = []
         self._writer: tuple[int, str] = (0, "")
@@ -155,7 +163,7 @@ class Oracle:
             )
         self._joined_at[generation, join.rank] = self.world.kernel.now
         if join.start.kept:
-            self._rescued(generation, join.start)
+            self._rescued(generation, join.start, worker.agent)
         resumed = join.start.step if join.start.checkpoint or join.start.kept else -1
         if resumed < self._reported_before[generation]:
             raise Violation("durability", f"generation {generation} goes on from {resumed}, before a reported commit")
@@ -174,20 +182,44 @@ class Oracle:
         if len({name for name, file in agent.slot_files.items() if file} - idle) > agent.machine.slots:
             raise Violation("memory", f"{agent.name} has more slots than its plan counts")
 
+    def fetches_copy(self, agent: "AgentProcess", copy: m.SlotCopy) -> None:
+        if len(copy.ranks) > agent.machine.slots:
+            raise Violation("memory", f"{agent.name} has no room for a copy of {len(copy.ranks)} ranks")
+
     def lost_slot(self, is_needed: bool) -> None:
         if is_needed and not self.world.slots_spoiled:
             raise Violation("slots", "a kept step was overwritten or freed")
 
-    def _rescued(self, generation: int, start: m.Start) -> None:
-        if generation in self.rescues:
-            return
+    def _rescued(self, generation: int, start: m.Start, agent: "AgentProcess") -> None:
+        """A machine that is gone takes its doubts along. Without copies, nothing can then be rescued."""
         self.rescues[generation] = start.step
-        if start.kept.generation in self._doubted_generations:
+        doubters = {one for doubted, one in self._agents_doubts if doubted == start.kept.generation}
+        are_gone = self.world.setup.copy_s and agent not in doubters and all(map(self._is_gone, doubters))
+        if doubters and not are_gone:
             raise Violation("slots", f"step {start.step} is rescued after a fault that casts doubt on it")
 
-    def doubted(self, generation: int) -> None:
-        """Takes a fault that a worker has heard of, and after which no state of that generation can be trusted."""
-        self._doubted_generations.add(generation)
+    def _is_gone(self, agent: "AgentProcess") -> bool:
+        """Returns whether an agent is dead, or is paused or cut off, which no leader can tell from that."""
+        is_cut_off = not self.world.network.connects(agent.machine.name, self.world.last_leader.name)
+        return not agent.alive or agent.pauses > 0 or is_cut_off
+
+    def worker_heard(self, agent: "AgentProcess", abort: m.Abort) -> None:
+        if _casts_doubt(abort.fault):
+            self._agents_doubts.add((abort.generation, agent))
+
+    def coordinator_heard(self, coordinator: "CoordinatorProcess", generation: int, fault: m.Fault | None) -> None:
+        """It counts whether or not the coordinator leads, and whatever becomes of the machine that has told it."""
+        if fault and _casts_doubt(fault):
+            self._coordinators_doubts.add((generation, coordinator))
+
+    def assigned(self, leader: "CoordinatorProcess", assignment: m.Assignment) -> None:
+        """A leader never begins a rescue against a doubt that it has heard of, or has had itself."""
+        started, start = self._last_started.get(leader, 0), assignment.start
+        self.coordinator_heard(leader, started, assignment.fault)
+        if start and assignment.generation > started:
+            self._last_started[leader] = assignment.generation
+            if start.kept and (start.kept.generation, leader) in self._coordinators_doubts:
+                raise Violation("slots", f"step {start.step} is rescued by a leader that has heard a doubt of it")
 
     def reported(self, event: str, step: int) -> None:
         """A run resumes only from a commit, and reports nothing of a rescue before it has one."""

@@ -78,6 +78,22 @@ def draw_driven_slots(seed: int) -> tuple[Setup, list[Fault]]:
     return draw_slots(seed, (schedules.draw_driven,))
 
 
+def draw_partners(seed: int) -> tuple[Setup, list[Fault]]:
+    """Like `draw_slots`, with copies that are quick or slow, a spare, and machines or agents that are lost."""
+    (setup, schedule), random = draw_slots(seed), Random(f"partners {seed}")
+    setup = replace(setup, fill_s=0.001, commit_every=500, copy_s=setup.step_s * random.choice((0.05, 0.5, 0.9, 3)))
+    for _ in range(random.randint(1, 3) if setup.attended else 0):
+        kind, after_s = random.choice((faults.kill, faults.power_loss, faults.partition)), random.uniform(0, 1)
+        schedule.insert(random.randint(0, len(schedule)), Fault(kind, (AgentProcess,), 8.0, after_s + 6 * setup.step_s))
+    return replace(setup, last_step=setup.last_step + (0 if setup.periods else 12)), schedule
+
+
+def play_partners_seed(seed: int, history: list[dict] | None = None) -> Report:
+    """Plays what `draw_partners` draws."""
+    setup, schedule = draw_partners(seed)
+    return (schedules.play if setup.attended else stops.play_stop)(setup, schedule, seed, history)
+
+
 def play_driven_slots_seed(seed: int, history: list[dict] | None = None) -> Report:
     """Plays what `draw_driven_slots` draws."""
     return schedules.play(*draw_driven_slots(seed), seed, history)

@@ -6,6 +6,7 @@ import pytest
 
 from meshcut.commits import Shards
 from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.coordinator.stopping import STOP_SKEW_S
 from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
 
 
@@ -163,6 +164,24 @@ def test_the_steps_that_were_reported_before_a_nan_are_committed(end, after_s, c
         run_until(world, lambda: has_left(world))
         assert world.commits[-1] == last_step(world) == 59
         assert not any(outcome.error for outcome in world.outcomes)
+
+
+@pytest.mark.parametrize(("copies", "limit_s"), [(2, STOP_SKEW_S), (None, 20.0)])
+@pytest.mark.parametrize("cause", ["crash", "NaN"])
+def test_a_drain_waits_for_a_long_replay_only_up_to_its_limit(cause, copies, limit_s):
+    with with_spare(step_s=1.0, commit_every=100, copies=copies, stall_limit_s=20.0) as world:
+        world.nan_changes = {(60, 2): {"w": 1}} if cause == "NaN" else {}
+        run_until(world, lambda: last_step(world) == 59)
+        if cause == "crash":
+            world.worker(3).kill()
+        world.run(8)
+        ENDS["drain"](world)
+        world.run(limit_s - 0.1)
+        assert not world.commits
+        run_until(world, lambda: has_left(world), patience_s=4)  # A heartbeat, the granted steps and their commit.
+        assert 0 < world.commits[-1] < 59
+        run_until(world, lambda: world.outcomes or last_step(world) > 60)
+        assert cause == "crash" or ("NaN" in world.outcomes[0].error and world.commits[-1] == 59)
 
 
 def test_a_stop_fails_if_the_batches_of_that_replay_do_not_come():

@@ -179,7 +179,9 @@ def test_a_stop_in_an_evaluation_saves_again_the_step_whose_save_had_failed(monk
     with Scripted(step_s=1.0, commit_every=10) as world:
         reach(world, 15)
         fail_the_next_save(world)
-        monkeypatch.setattr(MeshSets, "give_up_if_stuck", lambda _, step: step == 21 and not world.events("resume"))
+        monkeypatch.setattr(
+            MeshSets, "give_up_if_stuck", lambda _, step, *__: step == 21 and not world.events("resume")
+        )
         ENDS["stop"](world)
         run_until(world, lambda: world.outcome(0))
         assert (world.outcome(0).committed_step, world.outcome(0).error) == (20, None)
@@ -206,13 +208,13 @@ def test_the_save_before_a_step_that_ends_the_run_is_tried_again(trouble):
 def test_a_standby_that_is_about_to_lead_does_not_leave_its_agents_to_audit_alone(are_agents_left):
     with Scripted(step_s=0.1, num_coordinators=2) as world:
         reach(world, 20)
-        standby, unaudited = world.coordinator_hosts[1].coordinator.core, Outcome(20, unaudited="no machines")
+        standby, unchecked = world.coordinator_hosts[1].coordinator.core, Outcome(20, unchecked="no machines")
         for name, machine in world.machines.items():
             if name == "coordinator0" or not (are_agents_left or name == "coordinator1"):
                 machine.power_off()
         run_until(world, lambda: not standby.hears_of_leader)
         assert not standby.generation and standby.may_end_as_logged(Outcome(20))
-        assert standby.may_end_as_logged(unaudited) != are_agents_left
+        assert standby.may_end_as_logged(unchecked) != are_agents_left
 
 
 def test_a_stop_commits_nothing_to_a_disk_that_is_no_longer_needed():
@@ -335,6 +337,19 @@ def test_a_stop_as_the_leaders_coordinator_dies_ends_the_standby_too(restart_s, 
         world.signal("stop", leader)
         world.run(20)
         assert len(world.events("concluded")) == 2, f"the standby has trained on, to step {world.furthest}"
+        assert world.committed == world.furthest
+
+
+@pytest.mark.parametrize("signal_s", [0.1, 1.0, 4.0, 5.2])
+def test_a_spare_stays_for_the_stop_that_follows_the_loss_of_the_leaders_machine(signal_s):
+    settings = {"num_coordinators": 2, "coordinators_have_workers": True, "hosts": 4, "ranks": 6, "commit_every": 500}
+    with SignalledWorld(Setup(attended=False, step_s=0.1, last_step=10_000, **settings)) as world:
+        reach(world, 20)
+        assert any(worker.rank is not None for worker in world.last_leader.agent.workers)
+        world.last_leader.power_off()
+        world.run(signal_s)
+        world.signal("stop all")
+        world.run(30)
         assert world.committed == world.furthest
 
 

@@ -80,6 +80,10 @@ class Setup:
     """How long that caller sometimes takes between its requests."""
     fill_s: float | None = None
     """How long a worker takes to fill a slot, or None for a job with no room for slots."""
+    copy_s: float | None = None
+    """How long a copy of a machine's slots takes to reach another, or None if there is no room for copies."""
+    copy_cost: tuple[float, float] = (0.0, 0.0)
+    idle_cores: float = 0.0
     compile_s: float = 0.0
     """How long a command takes over each new shape. With 0, all batches have the same."""
     attended: bool = True

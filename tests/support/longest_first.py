@@ -9,7 +9,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from tests.support import phases
+from tests.support import lanes, machine, phases
 
 DURATIONS = Path(__file__).parents[1] / "durations.txt"
 UNKNOWN_S = 30
@@ -35,7 +35,9 @@ def in_order(items: list, durations: dict[str, int], workers: int) -> list:
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
     if workers := getattr(config, "workerinput", {}).get("workercount"):
-        items[:] = in_order(items, read(DURATIONS), workers)
+        in_lanes = [item for item in items if machine.is_ci() and lanes.has_lane(item.nodeid)]
+        queued = [item for item in items if not (in_lanes and lanes.has_lane(item.nodeid))]
+        items[:] = in_order(queued, read(DURATIONS), workers) + in_lanes
 
 
 def update(path: Path, reports: list[Path]) -> None:

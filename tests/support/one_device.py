@@ -34,6 +34,15 @@ def lowered_text(function: DeviceFunction) -> str:
     return str(build.lower(function, BACKEND.platform).module)
 
 
+ORDERS = ("chained", "grouped")
+
+
+def summing(order: str) -> dict[str, str]:
+    """Returns this machine's numerics, with one of the orders of bfloat16's sums."""
+    numerics = {key: value for key, value in determinism.detect().items() if key != "bf16"}
+    return numerics | {"bf16": order} if order == "grouped" else numerics
+
+
 def compile_local(function: Callable, arguments: Sequence, donated: int = 0, pinned: dict | None = None) -> Executable:
     """Compiles a function that returns a list of arrays."""
     return BACKEND.build(device_function(function, arguments, donated), pinned or determinism.detect()).result()

@@ -1,4 +1,5 @@
 import contextlib
+import zlib
 from unittest import mock
 
 import pytest
@@ -11,11 +12,14 @@ def one_thread():
 
 
 @pytest.fixture(autouse=True)
-def with_seeds_put_back():
-    """A seed that one test sets would reach the jobs of the next."""
+def with_the_same_draws_on_every_run(request):
+    """A seed that one test sets would reach the jobs of the next. One of 64 bits passes for PyTorch's own choice."""
+    import torch
+
     from meshcut.frontend.torch.state.seeds import keeping_seeds
 
     with keeping_seeds():
+        torch.default_generator.manual_seed(1 << 63 | zlib.crc32(request.node.nodeid.encode()))
         yield
 
 

@@ -240,7 +240,7 @@ class Case(NamedTuple):
         """Trains for a step and exports. It must run in an empty directory."""
         publish(self.kind)
         job = meshcut.torch.job({"data": 1}, self.make, step, batch, evaluate=outputs, eval_batch=batch)
-        folder = job.model_folder()
+        folder = job.frontend.model_folder()
         assert not folder.problem, folder.problem
         assert bool(folder.difference) == any(each in UNSAVED for each in self.changes), folder.difference
         if folder.difference:

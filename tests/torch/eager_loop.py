@@ -24,7 +24,7 @@ def initial_state(job, seed=0):
 
         return load_file(path)[name].float().numpy().astype(like.dtype)
 
-    return jax.jit(lambda key: job.init_reading(key, read))(jax.random.key(seed))
+    return jax.jit(lambda key: job.frontend.init_reading(key, read))(jax.random.key(seed))
 
 
 def translated(job, state, steps, on_mesh=False):
@@ -43,7 +43,7 @@ def translated(job, state, steps, on_mesh=False):
         if n in job.shape_changes:
             step = jax.jit(job.with_shapes_of(n).step)
         batch = jax.tree.map(np.asarray, job.batch(n))
-        job.confirm_step(n)
+        job.frontend.confirm_step(n)
         state, reported = step(state, batch)
         metrics.append(jax.tree.map(np.asarray, reported))
     return Trained(metrics, state)

@@ -55,3 +55,39 @@ def test_packed_documents_become_ranges_and_cost_no_more_than_their_window():
 def test_gemmas_cap_and_the_sinks_of_gpt_oss():
     assert fused("gemma2", "eager")[1].params["form"].cap == 50
     assert fused("gpt_oss", "eager", num_local_experts=4)[1].params["form"].has_sink
+
+
+def counting_job(options):
+    """Returns `make`, a step whose attention has the `options` for its model's counter, and `batch`."""
+
+    def make():
+        model = torch.nn.Linear(4, 4)
+        model.count = 0
+        return model, torch.optim.SGD(model.parameters(), 0.1)
+
+    def step(model, optimizer, batch):
+        model.count += 1
+        x = model(batch)
+        loss = torch.nn.functional.scaled_dot_product_attention(x, x, x, **options(model.count)).square().mean()
+        loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return {"loss": loss.item()}
+
+    return make, step, lambda n: torch.randn(2, 2, 3, 4, generator=torch.Generator().manual_seed(n))
+
+
+@pytest.mark.parametrize("scale", [lambda count: 1 / count, lambda count: count, lambda count: torch.ones(()) * count])
+def test_the_scale_may_follow_a_counter(scale):
+    import meshcut.torch
+    from tests.torch.test_new_shapes import assert_like_eager
+
+    code = counting_job(lambda count: {"scale": scale(count)})
+    assert_like_eager(meshcut.torch.job({"data": 1}, *code), *code, 4)
+
+
+def test_a_dropout_that_follows_a_counter_is_refused_with_its_line():
+    import meshcut.torch
+
+    with pytest.raises(meshcut.BadInput, match=r"(?s)Python needs a tensor's value here.*scaled_dot_product_attention"):
+        meshcut.torch.job({"data": 1}, *counting_job(lambda count: {"dropout_p": 0.1 / count})).batch(0)

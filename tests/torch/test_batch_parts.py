@@ -123,10 +123,10 @@ def test_a_private_setting_that_the_arithmetic_depends_on_may_not_change(early, 
     def make_batch(n):
         return with_attributes(lambda _: {"_mode": early if n < 30 else late})(n)
 
-    built(**reading(lambda _: 1, make_batch)()).confirm_step(30)
-    (job := built(**reading(lambda it: 1 + (repr(it._mode) == repr(early)), make_batch)())).confirm_step(29)
+    built(**reading(lambda _: 1, make_batch)()).frontend.confirm_step(30)
+    (job := built(**reading(lambda it: 1 + (repr(it._mode) == repr(early)), make_batch)())).frontend.confirm_step(29)
     with pytest.raises(BrokenRule, match=r"(?s)batch\(30\).*_jobs.py:\d+"):
-        job.confirm_step(30)
+        job.frontend.confirm_step(30)
 
 
 @pytest.mark.parametrize("name", ["_count", "_task"])
@@ -188,7 +188,7 @@ def test_an_enum_that_changes_ends_the_run_at_once(kind):
     case = reading(lambda phase: 1 + (phase is warm), lambda n: warm if n < 30 else main)
     assert_as_eager(case)
     with pytest.raises(BrokenRule, match=r"(?s)batch\(30\).*_jobs.py:\d+"):
-        built(**case()).confirm_step(30)
+        built(**case()).frontend.confirm_step(30)
 
 
 @dataclasses.dataclass

@@ -79,7 +79,7 @@ def test_fused_experts_and_a_frozen_copy_start_from_the_published_weights(tmp_pa
     result = meshcut.check(built, virtual=True, force_rewrites=False)
     assert result, result.failures
     assert any("weights" in each.stage and "gate_up_proj" in each.leaf for each in result.comparisons)
-    exported = built.model_folder().weights["model.safetensors"].arrays.values()
+    exported = built.frontend.model_folder().weights["model.safetensors"].arrays.values()
     assert all(array.leaf.startswith("params/policy.") for array in exported)
 
 

@@ -59,4 +59,4 @@ def test_autograd_still_notices_that_a_saved_weight_has_been_updated():
         return {}
 
     with pytest.raises(BadInput, match="modified by an inplace operation"):
-        job_with(optim.Adam, late_backward).prepare_batches()
+        job_with(optim.Adam, late_backward).frontend.prepare_batches()

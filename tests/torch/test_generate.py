@@ -16,6 +16,7 @@ import tokenizers  # noqa: E402
 import transformers as hf  # noqa: E402
 
 import meshcut.torch  # noqa: E402
+from meshcut.job.calls import Arguments  # noqa: E402
 from tests.support.examples import EXAMPLES  # noqa: E402
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 
@@ -79,7 +80,12 @@ class Both:
         self.state = initial_state(self.job)
 
     def call(self, function, *args):
-        arguments = self.job.dialect.arguments(args, {}, "f", 0)
+        result, self.calls = self.job.frontend.dialect.arguments(args, {}, "f", 0), 0
+        while isinstance(result, Arguments):
+            result, self.calls = result.go_on(function, self._call(function, result)), self.calls + 1
+        return result
+
+    def _call(self, function, arguments):
         if (key := arguments.readings(function)) not in self.recordings:
             found = arguments.translate(function)
             self.recordings[key] = found, jax.jit(found.function).trace(self.state, *arguments.arrays)
@@ -93,7 +99,7 @@ class Both:
 
         for seed, padding in enumerate(paddings):
             got, wanted = self.call(sample, *prompts(seed, padding)), sample(self.model, *prompts(seed, padding))
-            assert torch.equal(got[:, : wanted.size(1)], wanted) and not got[:, wanted.size(1) :].any()
+            assert torch.equal(got, wanted)
         assert ("cond_jaxpr" in self.text) == is_loop
 
 
@@ -107,7 +113,6 @@ def test_greedy_tokens_are_eager_pytorchs_with_or_without_padding(name):
     assert len(models.recordings) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A compiled function's results have fixed shapes.")
 def test_the_result_ends_with_its_longest_row():
     def width(model, ids, mask):
         tokens = model.generate(ids, attention_mask=mask, max_new_tokens=NEW, eos_token_id=list(range(3, VOCABULARY)))
@@ -115,6 +120,87 @@ def test_the_result_ends_with_its_longest_row():
 
     models = both("llama")
     assert models.call(width, *prompts()) == width(models.model, *prompts())
+
+
+EARLY = dict(max_new_tokens=NEW, eos_token_id=[each for each in range(3, VOCABULARY) if each % 5])
+
+
+def looks_at_the_tokens(model, ids, mask):
+    new = model.generate(ids, attention_mask=mask, **EARLY)[:, PROMPT:]
+    return new, new.float().mean(), mask.sum(1) + new.size(1), len({*new.flatten().tolist()}), new[new > 9]
+
+
+def has_an_unmasked_loss(model, ids, mask):
+    tokens = model.generate(ids, attention_mask=mask, **EARLY)
+    return model(tokens, labels=tokens).loss
+
+
+def generates_twice(model, ids, mask):
+    first = model.generate(ids, attention_mask=mask, **EARLY)
+    out = model.generate(first[:, -3:] + 1, return_dict_in_generate=True, output_scores=True, **EARLY)
+    return first, out.sequences, out.scores
+
+
+def counts_in_a_buffer(model, ids, mask):
+    model.count = torch.zeros(())
+    handle = model.lm_head.register_forward_hook(lambda _, __, logits: logits + 0 * model.count.add_(1))
+    tokens = model.generate(ids, attention_mask=mask, **EARLY)
+    handle.remove()
+    return tokens, model.count
+
+
+def is_padded(model, ids, mask):
+    how = dict(return_dict_in_generate=True, output_logits=True)
+    out = meshcut.torch.generate(model, ids, attention_mask=mask, **how, **EARLY)
+    return out.sequences, out.logits, model(out.sequences, labels=out.sequences).loss
+
+
+@pytest.mark.parametrize(
+    ("function", "calls"),
+    [
+        (looks_at_the_tokens, 1),
+        (has_an_unmasked_loss, 2),
+        (generates_twice, 2),
+        (counts_in_a_buffer, 2),
+        (is_padded, 1),
+    ],
+)
+def test_a_function_goes_on_with_what_eager_pytorch_returns(function, calls):
+    models = both("llama")
+    for seed in range(3):
+        assert (
+            models.model.generate(*prompts(seed)[:1], attention_mask=prompts(seed)[1], **EARLY).size(1) < PROMPT + NEW
+        )
+        got, wanted = models.call(function, *prompts(seed)), function(models.model, *prompts(seed))
+        torch.testing.assert_close(got, wanted, atol=1e-4, rtol=1e-4)
+        assert models.calls == calls
+
+
+def test_draws_before_a_pause_are_kept_and_those_after_it_are_new():
+    def sample(model, ids):
+        ids = torch.randint_like(ids, 3, VOCABULARY)
+        return ids, *(model.generate(ids, do_sample=True, max_new_tokens=NEW, eos_token_id=STOPS) for _ in range(2))
+
+    ids, one, other = both("llama").call(sample, prompts()[0])
+    assert torch.equal(ids, one[:, :PROMPT]) and torch.equal(ids, other[:, :PROMPT])
+    assert not torch.equal(one[:, PROMPT], other[:, PROMPT])
+
+
+def test_a_call_sees_what_eval_does_to_the_weights():
+    def shifting_in_eval(model):
+        def train(mode=True):
+            if mode != model.training:
+                model.lm_head.weight.data.mul_(0.5 if mode else 2)
+            return torch.nn.Module.train(model, mode)
+
+        model.train = train
+        return model
+
+    def weight(model):
+        return model.lm_head.weight.sum()
+
+    models = Both("llama", shifting_in_eval)
+    torch.testing.assert_close(models.call(weight), 2 * weight(models.model).detach())
 
 
 def test_lora():
@@ -132,6 +218,37 @@ def test_lora():
 )
 def test_processors(how):
     both("llama").compare(**how)
+
+
+@pytest.mark.filterwarnings("ignore:Passing `repetition_penalty`")
+@pytest.mark.parametrize("ignored", [None, 9])
+def test_a_penalty_spares_the_tokens_that_it_ignores(ignored):
+    """Without `input_ids`, Transformers ignores as many new tokens as the prompt has padding."""
+
+    def sample(model, ids, mask):
+        processors = [hf.RepetitionPenaltyLogitsProcessor(2.0, ignored)] if ignored else []
+        how = dict(repetition_penalty=1.0 if ignored else 1.5, logits_processor=processors, eos_token_id=None)
+        how |= dict(inputs_embeds=model.get_input_embeddings()(ids), return_dict_in_generate=True, output_scores=True)
+        out = model.generate(attention_mask=mask, max_new_tokens=NEW, **how)
+        return out.sequences, out.scores
+
+    models = both("llama")
+    torch.testing.assert_close(models.call(sample, *prompts()), sample(models.model, *prompts()), atol=1e-4, rtol=1e-4)
+    assert "cond_jaxpr" in models.text
+
+
+def test_the_number_of_tokens_may_be_an_argument():
+    def sample(model, ids, mask, count):
+        return model.generate(ids, attention_mask=mask, max_new_tokens=count)
+
+    models = both("llama")
+    for count in (4, 9, 4):
+        assert torch.equal(models.call(sample, *prompts(), count), sample(models.model, *prompts(), count))
+
+
+def test_a_model_that_decides_by_the_length_is_told_so():
+    with pytest.raises(meshcut.BadInput, match=r"(?s)modeling_phi3.py.*original_max_position_embeddings. Stay below"):
+        both("phi3").compare(max_new_tokens=40)
 
 
 def test_the_program_does_not_grow_with_the_tokens():
@@ -253,13 +370,29 @@ def test_an_error_in_a_late_token_is_raised():
         Both("gpt2", n_positions=PROMPT + 5).compare(eos_token_id=None)
 
 
-def test_a_step_trains_on_what_it_generates():
+def test_a_step_cannot_have_a_width_that_depends_on_data():
+    with pytest.raises(
+        meshcut.BadInput, match=r"(?s)where the rows stop.*test_generate.py:\d+.*meshcut.torch.generate"
+    ):
+        Both("llama", step=lambda model, optimizer, ids: step(model, optimizer, model.generate(ids, **EARLY)))
+
+
+@pytest.mark.parametrize(
+    "generate",
+    [
+        lambda model, ids: model.generate(ids, max_new_tokens=6, eos_token_id=None),
+        lambda model, ids: model.generate(ids, min_new_tokens=NEW, **EARLY),
+        lambda model, ids: meshcut.torch.generate(model, ids, **EARLY),
+    ],
+    ids=["no stop", "least length", "padded"],
+)
+def test_a_step_trains_on_what_it_generates(generate):
     def on_policy(model, optimizer, ids):
-        return step(model, optimizer, model.generate(ids, max_new_tokens=6, eos_token_id=None))
+        return step(model, optimizer, generate(model, ids))
 
     models = Both("llama", step=on_policy)
     got = translated(models.job, models.state, 3).tensors
-    models.job.confirm_step(5)
+    models.job.frontend.confirm_step(5)
     wanted = eager(models.make, on_policy, lambda n: prompts(n, 0)[0], None, {}, 3).tensors
     for name, tensor in wanted.items():
         if name.startswith("params/"):

@@ -1,5 +1,12 @@
 """What a user of a large published model waits for, and is told."""
 
+import importlib.util
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 import numpy as np
 import pytest
 import torch
@@ -69,6 +76,21 @@ def test_a_tensor_that_wraps_others_calls_its_own_operators():
 
     result = meshcut.check(float8_job(forward), virtual=True, force_rewrites=False)
     assert result, result.failures
+
+
+@pytest.mark.parametrize("recipe", ["tensorwise", "rowwise"])
+def test_torchaos_float8_agrees_with_eager_pytorch(recipe):
+    """It runs apart, because Transformers imports torchao wherever it finds it."""
+    apart = Path(sys.prefix, "torchao")
+    if not (apart.is_dir() or importlib.util.find_spec("torchao")):
+        pytest.skip("could not import torchao, which `make test` installs")
+    job = EXAMPLES.parent / "benchmarks" / "large" / "small_torchao.py"
+    command = [sys.executable, "-m", "meshcut.cli", "check", job, "--set", f"recipe={recipe}", "--mesh", "data=2"]
+    environment = os.environ | {"PYTHONPATH": str(apart)}
+    done = subprocess.run([*command, "--virtual", "--json"], env=environment, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    figures = json.loads(done.stdout.splitlines()[-1])
+    assert figures["passed"] and any("float8" in each for each in figures["rewrites"]), figures
 
 
 def test_the_example_of_a_scan_over_chunks_is_the_library_s_function(monkeypatch):

@@ -70,6 +70,16 @@ def test_a_published_model_with_a_schedule_takes_any_length():
     assert_like_eager(meshcut.torch.job({"data": 1}, llama, step, batch, schedule), llama, step, batch, 6, schedule)
 
 
+def test_a_model_that_adds_hooks_in_its_first_step_takes_any_length():
+    def mixtral():
+        sizes = dict(vocab_size=11, hidden_size=8, intermediate_size=8, num_hidden_layers=1, num_local_experts=2)
+        heads = dict(num_attention_heads=2, num_key_value_heads=2)
+        model = transformers.MixtralForCausalLM(transformers.MixtralConfig(**sizes, **heads, output_router_logits=True))
+        return model, torch.optim.SGD(model.parameters(), 0.3)
+
+    assert_like_eager(meshcut.torch.job({"data": 1}, mixtral, step, batch), mixtral, step, batch, 2)
+
+
 def test_the_first_step_may_have_other_shapes_than_the_example():
     job = meshcut.torch.job({"data": 1}, llama, step, batch)
     state = initial_state(job)
@@ -187,3 +197,18 @@ def test_all_evaluations_are_refused_at_once():
     sets = {name: meshcut.Evaluation(function, [batch(0)]) for name, function in functions.items()}
     with pytest.raises(BadInput, match=r"(?s)2 problems.*is_small.*nonzero"):
         initial_state(meshcut.torch.job({"data": 1}, bag, step_of_bag, batch, evaluations=sets))
+
+
+def test_a_later_shape_may_not_train_what_the_export_has_left_out():
+    def make():
+        model = torch.nn.ModuleDict({"llama": llama()[0], "extra": torch.nn.Linear(1, 1)})
+        return model, torch.optim.SGD(model.parameters(), 0.3)
+
+    def with_extra(model, optimizer, batch):
+        if batch["input_ids"].shape[1] != LENGTHS[0] + 1:
+            model.extra(torch.ones(1)).sum().backward()
+        return step(model.llama, optimizer, batch)
+
+    job = meshcut.torch.job({"data": 1}, make, with_extra, batch)
+    with pytest.raises(BadInput, match=r"changes params/extra\.bias, which it leaves alone with the first shapes"):
+        translated(job, initial_state(job), 2)

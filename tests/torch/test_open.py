@@ -167,3 +167,16 @@ def test_a_recording_outlasts_the_first_step_and_another_layout_gets_its_own(tmp
             assert torch.equal(got, sample(eager, ids, mask))
             run.step()
     assert is_recorded == [True, False, False, True, False]
+
+
+def test_a_call_sees_what_the_scheduler_has_set_after_the_latest_step(tmp_path):
+    def annealing(optimizer):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda n: setattr(now, "temperature", 0.5**n) or 1)
+
+    now, tokens = SimpleNamespace(temperature=1.0), torch.zeros(5, 4, dtype=torch.int64)
+    for taken in (0, 2):
+        job = meshcut.torch.job({"data": 1}, make, step, lambda _: tokens, annealing)
+        with meshcut.open(job, run_dir=tmp_path) as run:
+            for steps in (taken, taken + 1):
+                assert run.call(lambda _: torch.ones(()) * now.temperature) == 0.5**steps
+                run.step()

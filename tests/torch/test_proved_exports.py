@@ -58,7 +58,7 @@ def job_of(model, call=lambda model: model(IDS).logits, **options):
 def assert_opens(model, load, call=lambda model: model(IDS).logits, tolerance=1e-4):
     """Returns the trained state, and the model that `load` makes of its export."""
     job = job_of(model, call)
-    assert not job.model_folder().refusal
+    assert not job.frontend.model_folder().refusal
     state = exported(job, Path("out").absolute())
     opened = load("out").eval()
     assert relative_error(call(opened).detach().float(), job.evaluate(state, job.eval_batch(1))["y"]) < tolerance
@@ -87,13 +87,13 @@ def test_an_adapter_on_a_base_in_16_bits_goes_alone(way):
         base = Model.from_pretrained("base", dtype=torch.bfloat16)
         return lora(base) if way == "loaded" else drawn.ADAPTERS["inside"](base)
 
-    folder = job_of(model).model_folder()
+    folder = job_of(model).frontend.model_folder()
     assert folder.names_a_base and not folder.refusal
 
 
 def test_a_setting_that_one_step_does_not_show_keeps_the_base():
     tiny("llama").save_pretrained("base")
-    folder = job_of(lambda: lora(Model.from_pretrained("base", max_position_embeddings=99))).model_folder()
+    folder = job_of(lambda: lora(Model.from_pretrained("base", max_position_embeddings=99))).frontend.model_folder()
     assert json.loads(folder.files["base/config.json"])["max_position_embeddings"] == 99
 
 
@@ -135,7 +135,7 @@ def test_a_step_that_calls_only_parts_of_the_model_is_compared_by_those(change):
         drawn.UNSAVED.get(change, id)(made)
         return made
 
-    assert bool(job_of(model, by_parts).model_folder().difference) == bool(change)
+    assert bool(job_of(model, by_parts).frontend.model_folder().difference) == bool(change)
 
 
 def test_a_patched_forward_is_found_if_the_step_calls_it_directly():
@@ -144,7 +144,7 @@ def test_a_patched_forward_is_found_if_the_step_calls_it_directly():
         made.forward = lambda ids: hf.modeling_outputs.CausalLMOutput(logits=forward(ids).logits / 4)
         return made
 
-    assert "something else" in job_of(model, lambda model: model.forward(IDS).logits).model_folder().difference
+    assert "something else" in job_of(model, lambda model: model.forward(IDS).logits).frontend.model_folder().difference
 
 
 def test_a_decoder_that_takes_its_inputs_from_the_labels_is_compared_with_them():
@@ -170,7 +170,7 @@ def test_a_patch_to_the_library_itself_is_found(monkeypatch, patch):
         monkeypatch.setattr(llama, "LlamaRMSNorm", torch.nn.LayerNorm)
     if patch == "function":
         monkeypatch.setattr(llama, "rotate_half", lambda x: x.flip(-1))
-    assert "this job" in job_of(lambda: tiny("llama")).model_folder().difference
+    assert "this job" in job_of(lambda: tiny("llama")).frontend.model_folder().difference
 
 
 CONSTANTS = {
@@ -188,7 +188,7 @@ def test_a_constant_that_the_job_sets_in_the_library_is_found(monkeypatch, const
     load = {"subclass": Squashed.from_pretrained}.get(kind, Model.from_pretrained)
     CONSTANTS[constant](monkeypatch)
     job = job_of(lambda: lora(load("base")) if kind == "adapted" else load("base"))
-    assert "this job has made to a library" in job.model_folder().refusal
+    assert "this job has made to a library" in job.frontend.model_folder().refusal
 
 
 def test_a_readers_own_settings_and_a_patch_that_changes_nothing_are_no_difference(monkeypatch, request):
@@ -196,15 +196,15 @@ def test_a_readers_own_settings_and_a_patch_that_changes_nothing_are_no_differen
     monkeypatch.setattr(llama, "rotate_half", lambda x, own=llama.rotate_half: own(x))
     request.addfinalizer(functools.partial(setattr, matmul, "fp32_precision", matmul.fp32_precision))
     matmul.fp32_precision = "tf32"
-    assert not job_of(lambda: tiny("llama")).model_folder().refusal
+    assert not job_of(lambda: tiny("llama")).frontend.model_folder().refusal
 
 
 def test_a_folder_that_was_confirmed_needs_no_fresh_process_until_the_library_changes(monkeypatch):
-    assert not job_of(lambda: tiny("llama")).model_folder().refusal
+    assert not job_of(lambda: tiny("llama")).frontend.model_folder().refusal
     with mock.patch.object(elsewhere, "fresh_process", None):
-        assert not job_of(lambda: tiny("llama")).model_folder().refusal
+        assert not job_of(lambda: tiny("llama")).frontend.model_folder().refusal
     CONSTANTS["table"](monkeypatch)
-    assert job_of(lambda: tiny("llama")).model_folder().refusal
+    assert job_of(lambda: tiny("llama")).frontend.model_folder().refusal
 
 
 class Scoring(hf.LlamaForCausalLM):
@@ -236,7 +236,7 @@ def test_a_change_to_the_arithmetic_of_another_method_is_found(call, owner):
             (made if owner == "instance" else Scoring).temperature = 4.0
         return made
 
-    assert bool(job_of(model, CALLS[call]).model_folder().refusal) == bool(owner)
+    assert bool(job_of(model, CALLS[call]).frontend.model_folder().refusal) == bool(owner)
 
 
 class Squashed(hf.LlamaForCausalLM):
@@ -262,7 +262,10 @@ class Policy(torch.nn.Module, PyTorchModelHubMixin):
 def test_a_class_of_the_users_own_opens_unless_an_argument_is_not_saved():
     state, opened = assert_opens(lambda: Policy(6), Policy.from_pretrained, lambda model: model(IDS))
     assert_holds(state, opened)
-    assert "something else" in job_of(lambda: Policy(6, torch.sin), lambda model: model(IDS)).model_folder().difference
+    assert (
+        "something else"
+        in job_of(lambda: Policy(6, torch.sin), lambda model: model(IDS)).frontend.model_folder().difference
+    )
 
 
 def test_an_adapter_on_a_plain_module_has_its_base():
@@ -319,7 +322,7 @@ def test_the_tokenizer_is_the_one_that_the_job_has_changed():
     def model():
         return Model.from_pretrained("base")
 
-    assert job_of(model).model_folder().files["tokenizer.json"] == Path("base/tokenizer.json").read_bytes()
+    assert job_of(model).frontend.model_folder().files["tokenizer.json"] == Path("base/tokenizer.json").read_bytes()
     tokenizer.add_special_tokens({"pad_token": "<pad>"})
     exported(job_of(model), Path("out"))
     assert hf.AutoTokenizer.from_pretrained("out").pad_token_id == 36
@@ -332,7 +335,7 @@ def test_so_it_is_if_only_its_rules_differ_and_the_model_is_named_through_a_link
     Path("link").symlink_to("base")
     tokenizer = hf.AutoTokenizer.from_pretrained("base")
     tokenizer.backend_tokenizer.normalizer = Lowercase()
-    assert b"Lowercase" in job_of(lambda: Model.from_pretrained("link")).model_folder().files["tokenizer.json"]
+    assert b"Lowercase" in job_of(lambda: Model.from_pretrained("link")).frontend.model_folder().files["tokenizer.json"]
 
 
 def test_a_grown_model_does_not_get_the_published_tokenizer():
@@ -341,7 +344,7 @@ def test_a_grown_model_does_not_get_the_published_tokenizer():
         return made
 
     publish_with_a_tokenizer("base")
-    folder = job_of(model).model_folder()
+    folder = job_of(model).frontend.model_folder()
     assert "tokenizer.json" not in folder.files and "tokenizer=" in folder.notes[0] and not folder.refusal
 
 
@@ -349,7 +352,9 @@ def test_a_grown_model_does_not_get_the_published_tokenizer():
 def test_a_model_from_another_cache_is_exported_with_no_hub_in_reach(has_tokenizer):
     publish = publish_with_a_tokenizer if has_tokenizer else tiny("llama").save_pretrained
     publish(f"mine/models--lab--tiny/snapshots/{'a' * 40}")
-    folder = job_of(lambda: lora(Model.from_pretrained("lab/tiny", revision="a" * 40, cache_dir="mine"))).model_folder()
+    folder = job_of(
+        lambda: lora(Model.from_pretrained("lab/tiny", revision="a" * 40, cache_dir="mine"))
+    ).frontend.model_folder()
     assert not folder.refusal and folder.names_a_base and ("tokenizer.json" in folder.files) == has_tokenizer
 
 
@@ -388,7 +393,7 @@ def test_a_model_from_outside_make_can_be_given_other_weights():
 
 def test_a_model_from_outside_make_may_have_pytorchs_last_bits_in_its_table_of_positions():
     model = tiny("llama", head_dim=64, rope_parameters={"rope_type": "default", "rope_theta": 1e5})
-    assert not job_of(lambda: model).model_folder().refusal
+    assert not job_of(lambda: model).frontend.model_folder().refusal
 
 
 def test_a_step_may_begin_with_a_frozen_adapter():
@@ -400,5 +405,5 @@ def test_a_step_may_begin_with_a_frozen_adapter():
         return model(IDS).logits - reference
 
     tiny("llama").save_pretrained("base")
-    folder = job_of(lambda: drawn.second_adapter(Model.from_pretrained("base")), call).model_folder()
+    folder = job_of(lambda: drawn.second_adapter(Model.from_pretrained("base")), call).frontend.model_folder()
     assert not folder.refusal and json.loads(folder.files["adapter_config.json"])["r"] == 3

@@ -35,7 +35,7 @@ def test_a_model_that_computes_what_it_saves_is_trained_but_not_exported(tmp_pat
     from meshcut.commits import descriptions
 
     case = Case("LlamaForCausalLM/p-tuning", tmp_path, torch.float32)
-    folder = meshcut.torch.job({"data": 1}, case.make, case.step, case.batch).model_folder()
+    folder = meshcut.torch.job({"data": 1}, case.make, case.step, case.batch).frontend.model_folder()
     descriptions.keep(storage_of(tmp_path), folder)
     with pytest.raises(meshcut.BadInput, match=r"(?s)prompt_embeddings is computed.*--only"):
         descriptions.read(storage_of(tmp_path), descriptions.name_of(folder))

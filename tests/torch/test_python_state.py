@@ -8,6 +8,7 @@ import multiprocessing
 import random
 from concurrent.futures import ProcessPoolExecutor
 from unittest import mock
+from xml.etree.ElementTree import Element
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ import meshcut.torch  # noqa: E402
 from meshcut import BadInput, Evaluation  # noqa: E402
 from meshcut.data import Examples  # noqa: E402
 from meshcut.data.sources import recording_sources  # noqa: E402
+from meshcut.frontend.torch.state.objects_in_c import state_in_c  # noqa: E402
 from meshcut.job.hashes import Chain, DataRecord, add, find_change, totals_of  # noqa: E402
 from meshcut.job.hashing import has_old_corpus, identify  # noqa: E402
 from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402
@@ -70,9 +72,9 @@ def test_the_wall_stands_at_any_step_of_a_resumed_run():
     for given in {"batch": stateful_jobs.after(sets)}, {"schedule": stateful_jobs.by_lambda(sets)}:
         sets(0)
         (job := built(factor=lambda: config["weight"], **given)).batch(5000)
-        job.confirm_step(5000)
+        job.frontend.confirm_step(5000)
         with pytest.raises(BadInput, match=r"config\[weight\]"):
-            job.confirm_step(5001)
+            job.frontend.confirm_step(5001)
 
 
 def test_a_refused_batch_is_refused_again():
@@ -117,6 +119,11 @@ def test_a_step_that_would_fail_after_a_skipped_one_ends_the_run():
     job = built(**skipping_jobs.hooked(skipping_jobs.notes, lambda model: model.norm))
     state = translated(job, initial_state(job), 1).tensors
     assert any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/GradScaler"))
+
+
+def test_a_small_object_in_c_is_compared_after_a_large_one_of_its_class():
+    large, small = Element("corpus", text="x" * 10**5), Element("config")
+    assert state_in_c(large) is None and state_in_c(small)
 
 
 def test_three_lazy_optimizers_may_skip_their_first_steps():
@@ -296,7 +303,7 @@ def caller(job):
     state, known = initial_state(job), {}
 
     def call(function, *args):
-        arguments = job.dialect.arguments(args, {}, "f", 0)
+        arguments = job.frontend.dialect.arguments(args, {}, "f", 0)
         if (key := (function, arguments.readings(function))) not in known:
             known[key] = arguments.translate(function)
         return known[key].restore(known[key].function(state, *arguments.arrays))
@@ -340,7 +347,7 @@ def test_nothing_may_wait_for_the_result_of_an_evaluation(reader):
 def test_the_loop_of_an_open_run_sees_what_make_has_set():
     config = {"side": "right"}
     job = built(**hidden_state_jobs.prepared(lambda _: config.update(side="left")))
-    with job.dialect.opened():
+    with job.frontend.dialect.opened():
         job.batch(1)
         assert config == {"side": "left"}
     assert config == {"side": "right"}
@@ -432,12 +439,12 @@ def test_a_called_function_may_not_draw_in_python():
 
 def test_the_loop_of_an_open_run_cannot_set_a_variable_of_the_step():
     config = {"weight": 1.0, "epoch": 0}
-    (job := built(factor=lambda: config["weight"])).dialect.batch(batch(0), 0)
+    (job := built(factor=lambda: config["weight"])).frontend.dialect.batch(batch(0), 0)
     config["epoch"] = 1
-    job.dialect.batch(batch(1), 1)
+    job.frontend.dialect.batch(batch(1), 1)
     config["weight"] = 0.5
     with pytest.raises(BadInput, match=r"config\[weight\]"):
-        job.dialect.batch(batch(2), 2)
+        job.frontend.dialect.batch(batch(2), 2)
 
 
 def test_an_evaluation_after_skipped_steps_does_not_see_what_they_would_have_made():

@@ -40,7 +40,7 @@ def first_state(job):
         read.append(jax.numpy.asarray(load_file(path)[name].double().numpy().astype(like.dtype)))
         return read[-1]
 
-    state = job.init_reading(jax.random.key(0), load)
+    state = job.frontend.init_reading(jax.random.key(0), load)
     return state, {name for name, leaf in state.items() if any(leaf is each for each in read)}
 
 
@@ -136,7 +136,7 @@ def exported(job, path, dtype=None):
     from meshcut.weights.huggingface import export_huggingface
 
     state, _ = jax.jit(job.step)(first_state(job)[0], job.batch(0))
-    export_huggingface(InMemory(state), job.model_folder(), path, dtype)
+    export_huggingface(InMemory(state), job.frontend.model_folder(), path, dtype)
     return state
 
 

@@ -4,20 +4,22 @@ import pytest
 
 from meshcut.frontend.trace import trace_job
 from meshcut.ir.settings import own_settings
-from meshcut.passes import AddReshardPoints, RouteExperts, run_passes
+from meshcut.passes import AddReshardPoints, RouteBiases, RouteExperts, run_passes
 from meshcut.passes.routing import still_sorted
 
 torch, hf = pytest.importorskip("torch"), pytest.importorskip("transformers")
 
 
 @pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
-def test_mixtral_keeps_no_sort_and_no_lookup_over_its_tokens(dtype):
+@pytest.mark.parametrize("family", ["Mixtral", "GptOss"])
+def test_a_mixture_keeps_no_sort_and_no_lookup_over_its_tokens(family, dtype):
     import meshcut.torch
 
     def make():
         sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1}
-        config = hf.MixtralConfig(**sizes, num_attention_heads=4, num_key_value_heads=2, num_local_experts=5)
-        model = hf.MixtralForCausalLM(config).to(getattr(torch, dtype))
+        sizes |= {"num_attention_heads": 4, "num_key_value_heads": 2, "head_dim": 8}
+        config = getattr(hf, f"{family}Config")(**sizes, num_local_experts=5, num_experts_per_tok=2)
+        model = hf.AutoModelForCausalLM.from_config(config).to(getattr(torch, dtype))
         return model, torch.optim.SGD(model.parameters(), lr=0.1)
 
     def step(model, optimizer, ids):
@@ -31,7 +33,7 @@ def test_mixtral_keeps_no_sort_and_no_lookup_over_its_tokens(dtype):
     traced = trace_job(job)["step"]
     with own_settings(traced.settings):
         assert not still_sorted(traced.graph)
-        graph = run_passes(traced.graph, [RouteExperts(), AddReshardPoints()])
+        graph = run_passes(traced.graph, [RouteExperts(), *[RouteBiases()] * (family == "GptOss"), AddReshardPoints()])
     on_rows = [op.name for op in graph.walk() if any(each.shape[:1] == (240,) for each in op.operands)]
     assert on_rows.count("expert_block") == 2
     assert {"sort", "gather", "scatter", "scatter-add", "ragged_dot_general"}.isdisjoint(on_rows), on_rows

@@ -142,3 +142,15 @@ def test_a_sweep_over_seeds_trains_other_weights_and_passes_a_check(tmp_path):
         meshcut.export(tmp_path / seed, tmp_path / f"{seed}.safetensors")
     assert not np.array_equal(*(load_file(tmp_path / f"{seed}.safetensors")["params/weight"] for seed in "12"))
     assert meshcut.check(path, mesh={"data": 1}, settings={"seed": "1"}, steps=2, virtual=True).passed
+
+
+@pytest.mark.parametrize("seeded", [lambda seed: torch.Generator().manual_seed(seed), torch.manual_seed])
+def test_a_step_that_would_draw_the_numbers_of_make_again_is_refused(seeded):
+    def drawing(seed, size):
+        step = lambda *_: {"noise": torch.randn(size, generator=seeded(seed))}
+        return job(lambda: torch.randn(9, generator=seeded(5)), step)
+
+    with pytest.raises(meshcut.BadInput, match=r"(?s)a draw in make.*test_seeds.py:\d+"):
+        initial_state(drawing(5, 9))
+    initial_state(drawing(6, 9))
+    initial_state(drawing(5, 4))

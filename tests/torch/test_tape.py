@@ -33,7 +33,7 @@ def first_refused(job):
     for number in range(LATE + 5):
         try:
             job.batch(number)
-            job.confirm_step(number)
+            job.frontend.confirm_step(number)
         except BadInput:
             return number
     return None
@@ -119,14 +119,67 @@ def test_a_step_that_sets_a_flag_for_the_next_is_itself_refused():
     assert first_refused(with_a_late_flag(step)) == LATE
 
 
-def test_a_step_that_sets_a_variable_which_has_changed_harmlessly_before_is_itself_refused():
-    def step(model, optimizer, x):
-        metrics = stateful_jobs.step(model, optimizer, x, 1 + (stage.name == "anneal"))
-        stage.name = {10: "main", LATE: "anneal"}.get(stage.number, stage.name)
+def with_sources(step):
+    return built(step=step, batch=lambda n: {"x": batch(n), "source": {10: "code", LATE: "maths"}.get(n, "web")})
+
+
+UNSEEN_READER = pytest.mark.xfail(strict=True, reason="The flag is read only for a text that has not come yet.")
+
+
+@pytest.mark.parametrize("reader", ["web", "code", pytest.param("maths", marks=UNSEEN_READER)])
+def test_a_step_that_sets_a_flag_from_a_text_is_refused_before_a_resume_can_forget_it(reader):
+    def step(model, optimizer, given):
+        metrics = stateful_jobs.step(model, optimizer, given["x"], 1 + (given["source"] == reader and seen.code == 1))
+        if given["source"] == "code":
+            seen.code = True
         return metrics
 
-    stage = SimpleNamespace(name="warm-up", number=0)
-    assert first_refused(built(step=step, batch=after(lambda n: setattr(stage, "number", n)))) == LATE
+    seen = SimpleNamespace(code=False)
+    assert first_refused(with_sources(step)) == 10
+
+
+def test_a_step_may_show_a_text_on_a_progress_bar():
+    def step(model, optimizer, given):
+        bar.set_description(given["source"])
+        return stateful_jobs.step(model, optimizer, given["x"])
+
+    with open(os.devnull, "w") as sink, pytest.importorskip("tqdm").tqdm(file=sink, bar_format="{desc}") as bar:
+        assert first_refused(with_sources(step)) is None
+
+
+def test_a_step_may_note_a_text_that_it_never_reads():
+    def step(model, optimizer, given):
+        noted.source = given["source"]
+        return stateful_jobs.step(model, optimizer, given["x"])
+
+    noted = SimpleNamespace(source="web")
+    assert first_refused(with_sources(step)) is None
+
+
+@pytest.mark.parametrize(
+    "held, note",
+    [
+        (lambda: collections.deque(["web"], maxlen=1), lambda held, source: held[0] != source and held.append(source)),
+        (lambda: {"web"}, lambda held, source: held.add(source)),
+        (lambda: {"code": 1}, lambda held, source: held.pop(source, None)),
+    ],
+)
+def test_a_step_that_alters_a_container_for_a_late_batch_is_refused(held, note):
+    def step(model, optimizer, given):
+        note(container, given["source"])
+        return stateful_jobs.step(model, optimizer, given["x"])
+
+    container = held()
+    assert first_refused(with_sources(step)) == 10
+
+
+def test_an_evaluation_that_reads_a_scheduled_setting_is_refused_before_training():
+    made = []
+    given = {"evaluate": lambda model, x: {"mean": x.mean() * made[1].param_groups[0]["lr"]}, "eval_batch": batch}
+    halving = lambda optimizer: torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    job = built(make=lambda: made.extend(stateful_jobs.make()) or tuple(made), schedule=halving, **given)
+    with pytest.raises(BadInput, match=r'(?s)"0/lr", which the schedule gives only to the step.*test_tape.py:\d+'):
+        initial_state(job)
 
 
 def test_a_step_may_take_a_tensor_from_a_cached_function():
@@ -160,7 +213,7 @@ def test_rows_that_are_loaded_late_count_for_their_own_step():
     dataset = type("Dataset", (), {"__len__": lambda _: 999, "__getitem__": read})()
     (job := built(factor=lambda: now.weight, batch=dataset, batch_size=8)).batch(LATE)[""][:]
     with pytest.raises(BadInput, match=r"now\.weight"):
-        job.confirm_step(LATE)
+        job.frontend.confirm_step(LATE)
 
 
 def test_a_step_may_not_read_a_count_of_the_calls_of_batch():
@@ -207,10 +260,10 @@ OF_THE_LOOP = {
 def assert_refused_in_an_open_loop(change):
     model = stateful_jobs.net()
     optimizer = torch.optim.Adam(model.parameters())
-    (job := built(make=lambda: (model, optimizer))).dialect.batch(batch(0), 0)
+    (job := built(make=lambda: (model, optimizer))).frontend.dialect.batch(batch(0), 0)
     change(model, optimizer)
     with pytest.raises(BadInput, match="outside make"):
-        job.dialect.batch(batch(1), 1)
+        job.frontend.dialect.batch(batch(1), 1)
 
 
 @pytest.mark.parametrize("name", OF_THE_LOOP)
@@ -222,9 +275,9 @@ def test_a_loop_may_use_a_model_from_outside_make():
     model = stateful_jobs.net()
     optimizer = torch.optim.Adam(model.parameters())
     job = built(make=lambda: (model, optimizer), schedule=lambda x: torch.optim.lr_scheduler.StepLR(x, 2))
-    with job.dialect.opened():
+    with job.frontend.dialect.opened():
         for number in range(5):
-            assert job.dialect.batch(batch(number), number)
+            assert job.frontend.dialect.batch(batch(number), number)
             model.output, model.saved = model.eval()(batch(number)), optimizer.state_dict()
             model.train()
 
@@ -256,7 +309,7 @@ def with_state_outside_make():
         it.counts["steps"] += 1
         return {}
 
-    return it, built(make=lambda: (it.model, it.optimizer), step=step).dialect
+    return it, built(make=lambda: (it.model, it.optimizer), step=step).frontend.dialect
 
 
 @pytest.mark.parametrize("name", RESETS)
@@ -300,7 +353,7 @@ def test_only_other_threads_print_and_log_during_a_rerun(capsys, caplog):
 
     (job := built(factor=factor)).batch(0)
     capsys.readouterr(), caplog.clear()
-    job.confirm_step(0)
+    job.frontend.confirm_step(0)
     assert (capsys.readouterr().out, caplog.text) == ("other", "")
 
 
@@ -309,7 +362,7 @@ def test_a_long_run_keeps_no_more_calls_than_a_short_one():
     job = built(factor=lambda: [torch.tensor(now.n) * 2, 1][1], batch=after(lambda n: setattr(now, "n", n)))
     counts = []
     for steps in (range(5), range(5, 30)):
-        [job.confirm_step(number) for number in steps]
+        [job.frontend.confirm_step(number) for number in steps]
         gc.collect()
         counts.append(sum(type(each) is Call for each in gc.get_objects()))
     assert counts[1] <= counts[0]
@@ -342,3 +395,14 @@ def test_every_way_to_train_commits_exactly_the_steps_before_a_change(way, tmp_p
             meshcut.train(job, mesh={"data": 1}, steps=20, run_dir=tmp_path / "run")
     meshcut.export(tmp_path / "run", kept := tmp_path / "kept.safetensors")
     assert load_file(kept)["steps"] == np.int32(12)
+
+
+@pytest.mark.parametrize("read", [lambda it: it.get_last_lr()[0], lambda it: it.optimizer.param_groups[0]["lr"]])
+def test_a_batch_that_reads_the_schedule_is_refused_before_training(read):
+    def schedule(optimizer):
+        held.scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+        return held.scheduler
+
+    held = SimpleNamespace()
+    with pytest.raises(BadInput, match=r"(?s)`batch` reads .*gives only to the step.*test_tape.py:\d+"):
+        initial_state(built(schedule=schedule, batch=lambda n: batch(n) * read(held.scheduler)))

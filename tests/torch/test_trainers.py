@@ -20,7 +20,9 @@ import transformers as hf  # noqa: E402
 
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
-from meshcut.frontend.torch.trainer.batches import TrainingBatches  # noqa: E402
+from meshcut.frontend.torch.recording import reshaping  # noqa: E402
+from meshcut.job import named_leaves  # noqa: E402
+from meshcut.metrics.combining import Totals  # noqa: E402
 from tests.torch import trainers  # noqa: E402
 from tests.torch.drawn_exports import offline_in  # noqa: E402
 from tests.torch.eager_loop import initial_state, relative_error, translated  # noqa: E402
@@ -60,14 +62,16 @@ class WithCurriculum(hf.Trainer):
         return Curriculum()
 
 
-def padded_to_the_longest():
-    trainer = plain(kind=WithCurriculum, max_steps=4)
-    trainer.data_collator.padding, trainer.processing_class.padding_side = True, "left"
+def padded_to_the_longest(side="left", attention="sdpa", steps=4):
+    trainer = plain(kind=WithCurriculum, max_steps=steps)
+    trainer.model.set_attn_implementation(attention)
+    trainer.data_collator.padding, trainer.processing_class.padding_side = True, side
     return trainer
 
 
 TRAINERS = {
-    "joined rows": padded_to_the_longest,
+    "rows padded on the left": padded_to_the_longest,
+    "queries that see no key": partial(padded_to_the_longest, attention="eager", steps=2),
     "subclass": partial(
         plain, kind=Annealing, rows=9, optim="sgd", lr_scheduler_type="cosine", label_smoothing_factor=0.1
     ),
@@ -82,27 +86,29 @@ TRAINERS = {
 @pytest.mark.parametrize("name", TRAINERS)
 def test_a_run_matches_the_trainers_own(name):
     trainer = TRAINERS[name]()
-    job = meshcut.torch.from_trainer({"data": 1}, trainer)
+    assert_matches(meshcut.torch.from_trainer({"data": 1}, trainer), trainer)
+
+
+def assert_matches(job, trainer):
     got = translated(job, initial_state(job), job.run_options["steps"])
-    assert not job.model_folder().refusal
+    assert not job.frontend.model_folder().refusal
     evaluation = job.evaluations["eval"]
     whole = evaluation.batches
-    losses = [jax.jit(evaluation.evaluate)(got.tensors, whole.batch(n))["loss"] for n in range(whole.length)]
+    totals = Totals()
+    for n in range(whole.length):
+        results = jax.jit(evaluation.evaluate)(got.tensors, whole.batch(n))
+        totals.add({name: np.asarray(x) for name, x in named_leaves(results).items()}, whole.examples[n])
     trainer.train()
     for ours, theirs in zip(got.metrics, trainer.state.log_history[:-1], strict=True):
         assert ours.keys() == theirs.keys() - {"step"}
-        for metric in ours.keys() - {
-            "entropy",
-            "mean_token_accuracy",
-            "logits/chosen",
-            "logits/rejected",
-            "rewards/accuracies",
-        }:
+        for metric in ours.keys() - {"rewards/accuracies"}:  # The first step's are ties.
             assert ours[metric] == pytest.approx(theirs[metric], rel=1e-3, abs=1e-5), metric
     prefix = "params/model." if getattr(trainer, "ref_model", None) else "params/"
     for leaf, tensor in trainer.model.named_parameters():
         assert relative_error(got.tensors[prefix + leaf], tensor.detach()) < 1e-3, leaf
-    assert np.average(losses, weights=whole.examples) == pytest.approx(trainer.evaluate()["eval_loss"], rel=1e-3)
+    evaluated = trainer.evaluate()
+    for metric, ours in totals.result().items():
+        assert ours == pytest.approx(evaluated[f"eval_{metric}"], rel=1e-3, abs=1e-5), metric
 
 
 def test_a_function_makes_a_trainer_whose_weights_are_never_in_memory():
@@ -116,7 +122,9 @@ def test_only_the_weights_that_are_as_published_are_read_from_their_files():
     trainer, read = plain(max_steps=1, gradient_accumulation_steps=1), []
     trainer.model.model.norm.weight.data[3] = 5
     job = meshcut.torch.from_trainer({"data": 1}, trainer)
-    state = job.init_reading(jax.random.key(0), lambda path, name, like: read.append(name) or np.zeros(like.shape))
+    state = job.frontend.init_reading(
+        jax.random.key(0), lambda path, name, like: read.append(name) or np.zeros(like.shape)
+    )
     assert len(read) == len([*trainer.model.parameters()]) - 1 and state["params/model.norm.weight"][3] == 5
 
 
@@ -139,23 +147,82 @@ def assert_logs_alike(trainer, metric):
     assert got == pytest.approx([each[metric] for each in trainer.state.log_history[:-1]], rel=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A step is not told where a pass over a stream ends.")
-def test_the_epoch_of_a_stream_counts_its_passes():
-    trainer = plain(rows=4, max_steps=2)
-    trainer.train_dataset = trainer.train_dataset.to_iterable_dataset()
+@pytest.mark.parametrize("options", [{}, {"gradient_accumulation_steps": 1}, {"dataloader_num_workers": 2}])
+def test_the_epoch_of_a_stream_counts_its_passes(options):
+    trainer = plain(rows=6, **options)
+    trainer.train_dataset = trainer.train_dataset.to_iterable_dataset(2)
     assert_logs_alike(trainer, "epoch")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The parts of the step are computed at once.")
 def test_a_mean_over_tokens_is_logged_as_the_mean_over_the_parts():
-    assert_logs_alike(sft(max_steps=1), "entropy")
+    assert_logs_alike(sft(rows=11, max_steps=3, gradient_accumulation_steps=4), "entropy")
 
 
-def test_parts_stay_apart_if_the_models_positions_depend_on_the_longest_row():
-    trainer = plain()
-    assert TrainingBatches(trainer, trainer.get_train_dataloader()).joins_rows
-    trainer.model.config.rope_parameters |= {"rope_type": "dynamic", "factor": 2.0}
-    assert not TrainingBatches(trainer, trainer.get_train_dataloader()).joins_rows
+def test_the_short_last_part_of_a_stream_of_pairs_counts_as_much_as_the_others():
+    trainer = dpo(max_steps=3)
+    trainer.train_dataset = trainer.train_dataset.select(range(7)).to_iterable_dataset()
+    assert_logs_alike(trainer, "loss")
+
+
+UNPADDED = {
+    "plain": partial(padded_to_the_longest, "right"),
+    "sft": partial(sft, pad_to_multiple_of=None, gradient_accumulation_steps=1),
+    "packed": partial(sft, pad_to_multiple_of=None, packing=True, rows=40, max_length=30),
+    "dpo": partial(dpo, pad_to_multiple_of=None, adapter=True),
+}
+
+
+@pytest.mark.parametrize("name", UNPADDED)
+def test_batches_of_many_widths_are_padded_to_few_with_the_same_results(name):
+    trainer = UNPADDED[name]()
+    assert len({each["input_ids"].shape[1] for each in trainer.get_train_dataloader()}) > 1
+    job = meshcut.torch.from_trainer({"data": 1}, trainer := UNPADDED[name]())
+    firsts, *later = (widths_of(job.batch(n)) for n in range(4))
+    assert [32] * len(firsts) in later and all(each in (firsts, [32] * len(firsts)) for each in later)
+    assert_matches(job, trainer)
+
+
+def test_the_parts_of_a_step_need_no_recording_for_each_new_mix_of_widths(monkeypatch):
+    recorded, record = [], reshaping.later_step
+    monkeypatch.setattr(reshaping, "later_step", lambda *args: recorded.append(None) or record(*args))
+    job = meshcut.torch.from_trainer({"data": 1}, sft(pad_to_multiple_of=None, rows=40, max_steps=8))
+    for number in range(8):
+        job.frontend.confirm_step(number)
+    assert len(recorded) == 3
+
+
+def widths_of(batch):
+    return [x.shape[1] for leaf, x in batch.items() if leaf.endswith("input_ids")]
+
+
+class Truncating(hf.Trainer):
+    def _prepare_inputs(self, inputs):
+        return {name: each[:, -3:] for name, each in super()._prepare_inputs(inputs).items()}
+
+
+@pytest.mark.parametrize("own", ["loss", "inputs", "layer", "attention", "library"])
+def test_code_that_would_see_padding_gets_none(own, monkeypatch):
+    kind = {"loss": Annealing, "inputs": Truncating}.get(own, hf.Trainer)
+    trainer = plain(kind=kind, gradient_accumulation_steps=1, max_steps=3)
+    trainer.data_collator.padding = True
+    if own == "library":
+        monkeypatch.setattr("transformers.loss.loss_utils.fixed_cross_entropy", lambda logits, *_, **__: logits.mean())
+    if own == "layer":
+        trainer.model.model.layers[0].mlp.forward = lambda x: x.mean(1, keepdim=True)
+    if own == "attention":
+        mixing = lambda _, query, *__, **___: ((query + query.mean(2, keepdim=True)).transpose(1, 2), None)
+        monkeypatch.setitem(hf.AttentionInterface._global_mapping, "own", mixing)
+        trainer.model.set_attn_implementation("own")
+    job = meshcut.torch.from_trainer({"data": 1}, trainer)
+    widths = {width for n in range(3) for width in widths_of(job.batch(n))}
+    assert len(widths) > 1 and max(widths) < 8
+    assert_logs_alike(trainer, "loss")
+
+
+def test_rows_are_grouped_by_length_in_the_trainers_order():
+    trainer = plain(rows=16, max_steps=9, train_sampling_strategy="group_by_length")
+    torch.rand(3)
+    assert_logs_alike(trainer, "loss")
 
 
 class Saving(hf.Trainer):

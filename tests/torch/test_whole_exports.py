@@ -42,7 +42,7 @@ def test_a_part_that_the_step_leaves_frozen_is_exported_if_it_trains():
         lambda model, x: model.critic(inputs_embeds=model.generator.requires_grad_()(x)),
         lambda model: model.generator.requires_grad_(False),
     )
-    assert "generator.weight" in job.model_folder().weights["model.safetensors"].arrays
+    assert "generator.weight" in job.frontend.model_folder().weights["model.safetensors"].arrays
 
 
 @pytest.mark.parametrize(
@@ -114,7 +114,7 @@ def test_an_adapter_gets_its_base_if_make_has_changed_that(tmp_path, change):
         )
 
     job = job_of(model, lambda model, x: SimpleNamespace(pooler_output=model(inputs_embeds=x)[0]))
-    assert ("base/config.json" in job.model_folder().files) == (change not in ("none", "olora"))
+    assert ("base/config.json" in job.frontend.model_folder().files) == (change not in ("none", "olora"))
 
 
 def test_an_adapter_that_saves_only_its_seed_trains_with_pytorchs_own_draws(tmp_path):
@@ -125,7 +125,7 @@ def test_an_adapter_that_saves_only_its_seed_trains_with_pytorchs_own_draws(tmp_
     job = job_of(model, lambda model, x: model(inputs_embeds=x))
     [indices] = [leaf for name, leaf in initial_state(job).items() if name.startswith("kept/") and "query" in name]
     np.testing.assert_array_equal(indices, model().encoder.layer[0].attention.self.query.indices["default"])
-    assert not job.model_folder().problem
+    assert not job.frontend.model_folder().problem
 
 
 @pytest.mark.parametrize("place", ["adapter", "base/tuned"])
@@ -145,7 +145,7 @@ def test_the_tokenizer_is_the_one_that_was_published_nearest_to_the_weights(tmp_
             else loaded
         )
 
-    files = job_of(model, lambda model, x: model(inputs_embeds=x)).model_folder().files
+    files = job_of(model, lambda model, x: model(inputs_embeds=x)).frontend.model_folder().files
     assert files["tokenizer.json"].startswith(place.encode()) and "vocab.txt" not in files
 
 

@@ -211,6 +211,14 @@ def recurrent_state_between_steps():
 
 
 @case
+def large_sparse_table():
+    def model():
+        return nn.Sequential(nn.Embedding(30_001, 10, sparse=True), nn.GRU(10, 10, batch_first=True))
+
+    return usual(model, lambda model, b: F.mse_loss(model(b["ids"] * 1300)[0], b["x"]), partial(torch.optim.Adagrad))
+
+
+@case
 def queue_with_a_pointer():
     def model():
         made = mlp()

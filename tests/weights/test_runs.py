@@ -13,6 +13,7 @@ from safetensors import safe_open
 from safetensors.numpy import load_file
 
 import meshcut
+from meshcut.job.frontend import Frontend
 from tests.support.examples import EXAMPLES
 from tests.support.token_files import write_megatron
 from tests.weights.support import assert_same, holding, saved, values
@@ -29,7 +30,7 @@ def job_reading(path):
         lambda key: init_reading(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
         {"x": 2, "y": 2},
         state_rules={"^w$": P("x", "y"), "master": P(None, ("y", "x")), "head|experts": P(None, "x")},
-        init_reading=init_reading,
+        frontend=Frontend(init_reading),
     )
 
 
@@ -69,7 +70,7 @@ def test_weights_change_no_hash_and_what_follows_from_them_is_split_and_counted(
     saved(tmp_path / "w.safetensors", {f"e{n}": np.zeros((512, 512), "f4") for n in range(4)})
     fields = {"init": lambda key: jnp.zeros((4, 512, 512)), "mesh": {"x": 8}, "state_rules": {"": P(None, "x")}}
     plain, loading = (
-        meshcut.plan(holding(**fields, init_reading=each)).compiled.bundle for each in (None, init_reading)
+        meshcut.plan(holding(**fields, frontend=Frontend(each))).compiled.bundle for each in (None, init_reading)
     )
     assert (plain.plan_hash, plain.program_hash) == (loading.plan_hash, loading.program_hash)
     assert [leaf.block_shape for leaf in loading.functions["derive"].inputs[2:]] == [(64, 512)] * 4

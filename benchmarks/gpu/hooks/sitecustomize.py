@@ -17,6 +17,7 @@ def _profile(module):
 
         results = []
         found = common.jax_kernels(lambda: results.extend(plain(self, name, blocks)), 30)
+        common.keep_hlo(self._executables[name].hlo_modules()[0].to_string())
         stats = self._device.pjrt.local_devices()[0].memory_stats() or {}
         with open(os.environ["PROFILE_TO"], "a") as file:
             print(json.dumps({key: stats.get(key) for key in ("peak_bytes_in_use", "bytes_limit")} | found), file=file)

@@ -90,7 +90,7 @@ def _trace(
         answer_reads(value_of)
         job: Job = built or load.load_job(spec, mesh)
         state = jax.jit(job.init)(jax.random.key(0))
-        arrays.extend(np.array(divmod(seed, 1 << 32), np.float64) for seed in (job.seeds() if job.seeds else ()))
+        arrays.extend(np.array(divmod(seed, 1 << 32), np.float64) for seed in job.frontend.seeds())
         with contextlib.suppress(Exception):  # The data may end there.
             for number in range(1, _FIRST_BATCHES):
                 batch_like(job.batch(number))

@@ -21,7 +21,7 @@ XXHASH_SYMBOLS = (
     *("XXH3_64bits_reset", "XXH3_64bits_update", "XXH3_64bits_digest"),
 )
 OPENSSL_SYMBOLS = (
-    *("EVP_aes_128_gcm", "EVP_CIPHER_CTX_new", "EVP_CIPHER_CTX_free", "EVP_CIPHER_CTX_ctrl"),
+    *("EVP_aes_128_gcm", "EVP_aes_128_ecb", "EVP_CIPHER_CTX_new", "EVP_CIPHER_CTX_free", "EVP_CIPHER_CTX_ctrl"),
     *("EVP_EncryptInit_ex", "EVP_EncryptUpdate", "EVP_EncryptFinal_ex"),
 )
 

@@ -1,4 +1,4 @@
-"""Emits the scans that `lax.scan` cannot express: one that idle pipeline stages skip, and a software-pipelined one.
+"""Emits the scans that `lax.scan` cannot express: one whose trips a pipeline may skip, and a software-pipelined one.
 
 The three bodies of the latter (spmd/overlap/loop_pipelining.py) run one iteration apart.
 
@@ -11,11 +11,9 @@ flight is only its arrays, so the loop carries the gathered weights as they arri
 been summed inside the machine.
 """
 
-from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import accumulate
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol
 
 import jax
 import jax.numpy as jnp
@@ -27,14 +25,12 @@ from meshcut.ir import Scan
 from meshcut.spmd import Array, AsyncDone, Body, Compute, Instruction, PipelinedScan, ScanLoop
 
 Block = jax.Array
-T = TypeVar("T")
 
 
 def emit_skippable_scan(
-    loop: ScanLoop, blocks: list[Block], token: Any, iteration: Iteration, collectives: Collectives
+    loop: ScanLoop, blocks: list[Block], trips: Block, token: Any, iteration: Iteration, collectives: Collectives
 ) -> tuple[Any, list[Any]]:
-    """Emits a scan that makes no trips unless its stage is busy. Under a `cond`, XLA would copy its carries."""
-    assert loop.only_if
+    """Emits a scan that makes only its first few trips, or none. Under a `cond`, XLA would copy its carries."""
     length, (consts, carries, stacks) = loop.op.length, loop.op.split_operands(blocks)
 
     def one_iteration(number: Block, state: Any) -> Any:
@@ -45,7 +41,6 @@ def emit_skippable_scan(
         write = partial(lax.dynamic_update_index_in_dim, index=row, axis=0, allow_negative_indices=False)
         return token, carried, list(map(write, outputs, made))
 
-    trips = jnp.where(blocks[loop.only_if.position][0], jnp.int32(length), jnp.int32(0))
     unfilled, in_turn = collectives.kernel("unfilled"), loop.fills_bubbles and collectives.kernel("in_turn")
     if in_turn:  # No data orders such a loop and the halves of a hop, and XLA would run it between the two.
         trips = in_turn(trips)
@@ -57,7 +52,8 @@ def emit_skippable_scan(
         return jnp.zeros(*stack.block_type)
 
     start = token, carries, list(map(blank, loop.op.split_results(loop.results)[1]))
-    token, carried, outputs = lax.fori_loop(jnp.int32(0), trips, one_iteration, start)
+    with jax.named_scope(f"trips={float(loop.due_trips)}"):  # jax/traffic.py reads this.
+        token, carried, outputs = lax.fori_loop(jnp.int32(0), trips, one_iteration, start)
     if in_turn and (last := next((n for n in range(-len(handed), 0) if _is_plain(handed[n])), None)):
         outputs[last] = in_turn(outputs[last])
     return token, [*carried, *outputs]
@@ -118,21 +114,6 @@ class _PartialBody:
         if self.finishes:
             self.advance(self.finishes[min(int(fraction_done * len(self.finishes)), len(self.finishes) - 1)])
 
-    def set_deadline(self, fraction: float, arrays: T) -> T:
-        """Emits a fraction of the work, and puts its last result through one barrier with some other arrays.
-
-        That result is a heavy instruction's, which is stored anyway, so no fusion is cut in two.
-        """
-        work, instructions = _work(self.body), self.body.instructions
-        read = {array for each in instructions for array in each.operands}
-        first = max(bisect_left(list(accumulate(work)), fraction * sum(work)), self.position)
-        for position, instruction in enumerate(instructions[first:], first):
-            if work[position] and (result := instruction.results[0]) in read:
-                self.advance(position + 1)
-                arrays, self.blocks[result] = lax.optimization_barrier((arrays, self.blocks[result]))
-                break
-        return arrays
-
     def results(self) -> list[Block]:
         """Emits the rest of the body, and returns its results."""
         self.advance(len(self.body.instructions))
@@ -172,15 +153,10 @@ def emit_pipelined_scan(
         prefetched = _PartialBody(emitter, fetched, arriving).results()
         computing = _PartialBody(emitter, _Cut(main), [*consts, *carried, *rows, *prefetched])
         if carries_transfers:
-            # The first instruction compares the checksums so far. That collective goes first, since it is the shortest.
+            # The first instruction compares the checksums so far, which must not wait for this trip's messages.
             computing.advance(1)
-            emitter.token, following = lax.optimization_barrier((emitter.token, iteration + 1))
-            arriving = fetch(emitter, following).stop_at(fetched)
-            drained = []
-            if drain.results:
-                fetched_by, drained_by = loop.deadlines
-                arriving, leaving = computing.set_deadline(fetched_by, (arriving, leaving))
-                drained = computing.set_deadline(drained_by, _PartialBody(emitter, sent, leaving).results())
+            arriving = fetch(emitter, iteration + 1).stop_at(fetched)
+            drained = _PartialBody(emitter, sent, leaving).results()
         else:
             draining = _PartialBody(emitter, sent, leaving, when=iteration > 0)
             _interleave(computing, [prefetching := fetch(emitter, iteration + 1), draining])
@@ -199,7 +175,8 @@ def emit_pipelined_scan(
     blank = lax.empty if carries_transfers else jnp.zeros
     start = (emitter.token, carries, in_flight, [blank(*each.block_type) for each in loop.results[num_kept:]])
     if carries_transfers:
-        state, kept = _scan_in_pairs(one_iteration, start, stacks, loop.results[len(carries) : num_kept], loop.op)
+        stacked_results = loop.results[len(carries) : num_kept]
+        state, kept = scan_flat_stacks(one_iteration, start, stacks, stacked_results, loop.op, in_pairs=True)
     else:
         iterations = jnp.arange(length, dtype=jnp.int32)
         stacked = (iterations[::-1] if reverse else iterations, stacks)
@@ -210,18 +187,24 @@ def emit_pipelined_scan(
     return emitter.token, [*carried, *kept, *outputs]
 
 
-def _scan_in_pairs(
-    one_iteration: Callable[..., Any], start: Any, stacks: Sequence[Block], outputs: Sequence[Array], scan: Scan
+def scan_flat_stacks(
+    one_iteration: Callable[..., Any],
+    start: Any,
+    stacks: Sequence[Block],
+    outputs: Sequence[Array],
+    scan: Scan,
+    in_pairs: bool = False,
 ) -> tuple[Any, list[Block]]:
-    """Runs two iterations in each trip, which is double buffering.
+    """Runs a scan for a GPU, whose iterations get their number with their rows.
 
-    An iteration receives the next weights while it reads its own, so it cannot leave them in the same buffer, and XLA
-    would copy them there. The second iteration of a pair can. The barrier tells XLA that the first has ended by then.
+    The stacks' rows are flat, or XLA might give a stack another layout in each loop, and copy all of it. So they need
+    no zeros to begin with either.
+
+    Two iterations in each trip make double buffering. An iteration that receives the next weights while it reads its
+    own cannot leave them in the same buffer, and XLA would copy them there. The second iteration of a pair can.
     """
 
-    @jax.jit  # This traces the body only once.
-    def half(iteration: Block, state: Any, written: list[Block]) -> tuple[Block, Any, list[Block]]:
-        iteration, state, written = lax.optimization_barrier((iteration, state, written))
+    def single(iteration: Block, state: Any, written: list[Block]) -> tuple[Block, Any, list[Block]]:
         row = scan.length - 1 - iteration if scan.reverse else iteration
         read = partial(lax.dynamic_index_in_dim, index=row, allow_negative_indices=False)
         rows = [read(each).reshape(stack.shape[1:]) for each, stack in zip(flat_stacks, stacks, strict=True)]
@@ -229,12 +212,18 @@ def _scan_in_pairs(
         write = partial(lax.dynamic_update_index_in_dim, index=row, axis=0, allow_negative_indices=False)
         return iteration + 1, state, list(map(write, written, map(jnp.ravel, made)))
 
-    # The stacks' rows are flat. Otherwise XLA may give a stack another layout in each loop, and copy all of it.
+    @jax.jit  # This traces the body only once.
+    def half(*carried: Any) -> Any:
+        return single(*lax.optimization_barrier(carried))  # It tells XLA that the half before has ended.
+
+    def trip(carried: Any, _: None) -> tuple[Any, None]:
+        return half(*half(*carried)) if in_pairs else single(*carried), None
+
     flat_stacks = [each.reshape(scan.length, each.size // scan.length) for each in stacks]
     types = [each.block_type for each in outputs]
     begun = jnp.int32(0), start, [lax.empty((scan.length, each.size // scan.length), each.dtype) for each in types]
-    ended, _ = lax.scan(lambda carried, _: (half(*half(*carried)), None), begun, length=scan.length // 2)
-    _, state, written = half(*ended) if scan.length % 2 else ended
+    ended, _ = lax.scan(trip, begun, length=scan.length // (1 + in_pairs))
+    _, state, written = half(*ended) if in_pairs and scan.length % 2 else ended
     return state, [stack.reshape(each.shape) for stack, each in zip(written, types, strict=True)]
 
 

@@ -23,9 +23,14 @@ T = TypeVar("T")
 
 _DETERMINISM = "xla_gpu_exclude_nondeterministic_ops"
 _PREFIX = "option "
+_TO_SYNC = "gpu-convert-async-collectives-to-sync"
 
-SCHEDULING = {"xla_gpu_enable_latency_hiding_scheduler": True}
-"""Before Hopper, XLA overlaps collectives with arithmetic only if it is asked to. Every plan counts on that."""
+SCHEDULING: dict[str, Any] = {
+    # Before Hopper, XLA overlaps collectives with arithmetic only if it is asked to. Every plan counts on that.
+    "xla_gpu_enable_latency_hiding_scheduler": True,
+    # A collective that is awaited at once would run on the kernels' stream, beside those that are queued on their own.
+    "xla_disable_hlo_passes": _TO_SYNC,
+}
 PINNED = SCHEDULING | {
     # Atomic additions and autotuning would make two runs differ in their last bits.
     _DETERMINISM: True,
@@ -38,7 +43,7 @@ PINNED = SCHEDULING | {
     # One worker compiles for all, so it must not wait for the others to take a share of the work.
     "xla_gpu_shard_autotuning": False,
     # Short of memory, XLA would repeat a collective, and no checksum would cover what arrived the second time.
-    "xla_disable_hlo_passes": "rematerialization",
+    "xla_disable_hlo_passes": f"rematerialization,{_TO_SYNC}",
     # With JAX 0.11.2, a scanned layer's matmul would run twice if its result is both stacked and used.
     "xla_gpu_enable_dynamic_slice_fusion": False,
 }
@@ -56,7 +61,8 @@ def overlapping() -> dict[str, Any]:
         options = {f"xla_gpu_pipeline_{kind}": "COLLECTIVE_PIPELINING_MODE_ON" for kind in kinds}
     return options | {
         "xla_gpu_enable_all_gather_combine_by_dim": False,
-        "xla_gpu_all_gather_combine_threshold_bytes": 1 << 30,
+        # A longer gather would hold up the collectives that kernels are waiting for, since they share one stream.
+        "xla_gpu_all_gather_combine_threshold_bytes": 128 << 20,
         # Near 76% of the device's memory, XLA would make most collectives synchronous, to save a few percent of it.
         # The search keeps a plan under the cap, so XLA's own limit is put out of reach.
         "xla_gpu_memory_limit_slop_factor": 1000,

@@ -2,7 +2,6 @@
 
 import dataclasses
 import json
-import socket
 import sys
 from dataclasses import dataclass
 from functools import partial
@@ -11,7 +10,6 @@ from typing import Annotated, Any
 
 import typer
 
-from meshcut import runtime
 from meshcut.api.inspecting import choices_for, replay_here, show
 from meshcut.api.plan_options import option_fields
 from meshcut.cli import agent as machines
@@ -23,11 +21,10 @@ from meshcut.report.planning_progress import planning_progress
 from meshcut.rpc import Address
 from meshcut.runtime.launch.inspecting.evaluating import evaluate
 from meshcut.runtime.launch.inspecting.scratch import Subject
-from meshcut.runtime.os.addresses import parse_ports
 
 
 @dataclass(frozen=True)
-class MachineFlags:
+class MachineFlags(machines.ThisMachine):
     """The flags with which other machines take part."""
 
     scratch_dir: Annotated[
@@ -36,20 +33,10 @@ class MachineFlags:
     listen: Annotated[str, machines.flag("Where agents reach this command.", metavar="HOST:PORT")] = "127.0.0.1:0"
     secret_file: machines.SecretFile = None
     workers: Annotated[int | None, machines.flag("On this machine. By default, all.")] = None
-    machine: machines.MachineName = ""
-    host: machines.Host = None
-    ports: machines.Ports = None
 
     def subject(self, job: Path, run_dir: str | None, settings: list[str] | None, choices: dict[str, Any]) -> Subject:
         """Returns what is looked into, and where."""
-        cluster = runtime.Cluster(
-            listen=Address.parse(self.listen),
-            secret_file=self.secret_file,
-            workers=self.workers,
-            machine=self.machine or socket.gethostname(),
-            host=self.host,
-            ports=parse_ports(self.ports),
-        )
+        cluster = self.cluster(listen=Address.parse(self.listen), secret_file=self.secret_file, workers=self.workers)
         return Subject(job, run_dir, flags.parse_settings(settings), cluster, self.scratch_dir, choices)
 
 

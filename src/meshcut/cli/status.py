@@ -69,8 +69,8 @@ def _lines(run: RunStatus) -> Iterator[tuple[str, str]]:
         earlier = "..., " if len(run.kept_steps) > STEPS_SHOWN else ""
         yield "steps kept", earlier + ", ".join(map(str, run.kept_steps[-STEPS_SHOWN:]))
     if run.held_steps:
-        yield "steps held", f"{', '.join(map(str, run.held_steps))}, until the audit has passed"
-        yield "audit", f"has not passed, so the steps after {run.held_steps[0]} may have had other data"
+        yield "steps held", f"{', '.join(map(str, run.held_steps))}, until the recheck has passed"
+        yield "recheck", f"has not passed, so the steps after {run.held_steps[0]} may have had other data"
     if run.steps_per_hour and run.goodput_kept and run.median_step_s:
         kept = f"{run.goodput_kept:.0%} of full speed ({run.median_step_s:.3g} s a step)"
         yield "goodput", f"{run.steps_per_hour:,.0f} committed steps an hour, {kept}"

@@ -17,9 +17,9 @@ import typer
 from meshcut.api.plan_options import engine_of
 from meshcut.cli import options
 from meshcut.cli.flag_groups import with_flag_group
-from meshcut.commits import Etcd, default_etcd_name, remembered_etcd, storage_of
+from meshcut.commits import default_etcd_name, remembered_etcd, storage_of
 from meshcut.deploy.mandate import Mandate, Planned, create_run
-from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, flag_value, say, storage_choices
+from meshcut.deploy.roles import HAND_OVER, MESHCUT, Submission, etcd_named_by, flag_value, say, storage_choices
 from meshcut.deploy.slurm import queueing
 from meshcut.deploy.slurm.commands import batch_script
 from meshcut.deploy.ssh import launch
@@ -112,15 +112,6 @@ class SubmitFlags:
         """The environment variables that go along to hosts or pods."""
         return forwarded([self.run_dir, *self.arguments], self.env or (), self.own_credentials)
 
-    @property
-    def labs_etcd(self) -> Etcd | None:
-        """The etcd that the arguments name."""
-        endpoints, name, tls = (flag_value(self.arguments, flag) for flag in ("--etcd", "--etcd-name", "--etcd-tls"))
-        if not endpoints:
-            return None
-        name = name or default_etcd_name(self.run_dir)
-        return Etcd.of_flags(endpoints, name, Path(tls) if tls else None, self.secret_file)
-
     def has(self, flag: str) -> bool:
         """Returns whether this flag of `meshcut train` was given."""
         return any(argument.partition("=")[0] == flag for argument in self.arguments)
@@ -180,9 +171,10 @@ def _on_hosts(flags: SubmitFlags) -> None:
         run, figures = _plan(flags)
         _show(launch.describe(run, hosts, variables), figures, flags)
         return
+    etcd = etcd_named_by(flags.arguments, flags.run_dir, flags.secret_file)
     wishes = launch.Wishes(
         *(hosts, flags.run_dir, flags.arguments, variables, public(variables, flags.env or ())),
-        *(flags.secret_file, flags.labs_etcd, flags.failure_domain, flags.warning),
+        *(flags.secret_file, etcd, flags.failure_domain, flags.warning),
     )
     hosted = launch.Launch(wishes)
     end = hosted.run(lambda more, in_trial: _plan(flags, more, in_trial)[0])
@@ -196,7 +188,7 @@ def _on_kubernetes(flags: SubmitFlags) -> None:
     from meshcut.deploy.kubernetes import kubectl, manifests, volume
 
     if not flags.image:
-        raise BadInput("--kubernetes needs an --image that has Meshcut and the job. docs/kubernetes.md builds one.")
+        raise BadInput("--kubernetes needs an --image that has Meshcut and the job. docs/submit.md builds one.")
     if flags.has("--etcd"):
         raise BadInput("A pod's own disk goes with it, so --etcd cannot keep the run. Use a bucket, or a --volume.")
     options.read_file(flags.patch, "--patch")

@@ -2,7 +2,6 @@
 
 import dataclasses
 import json
-import socket
 import sys
 import time
 from functools import partial
@@ -29,7 +28,6 @@ from meshcut.report.trace import tracing_to
 from meshcut.rpc import Address
 from meshcut.runtime.launch.request import CHANGES, Origin
 from meshcut.runtime.launch.result import describe_result
-from meshcut.runtime.os.addresses import parse_ports
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 from meshcut.runtime.protocol.plans import SHRINK_AFTER_S
 from meshcut.runtime.protocol.repeats import DEFAULT_SHARE
@@ -50,9 +48,11 @@ def _watching(help: str, **more: Any) -> Any:
     return typer.Option(help=help, rich_help_panel="Watching", **more)
 
 
+@with_flag_group(machines.ThisMachine)
 @with_flag_group(PlanFlags)
 def train(
     given: PlanFlags,
+    here: machines.ThisMachine,
     steps: Annotated[int, typer.Option(help="The total, counting steps that are committed already.")],
     run_dir: Annotated[str, typer.Option(metavar="DIR", help="A directory or URL. Name it again to resume.")],
     seed: Annotated[int, typer.Option(help="For the job's `init`.")] = 0,
@@ -111,9 +111,6 @@ def train(
     coordinators: machines.Coordinators = "",
     secret_file: machines.SecretFile = None,
     workers: Annotated[int | None, machines.flag("On this machine. By default --workers-per-machine, or all.")] = None,
-    machine: machines.MachineName = "",
-    host: machines.Host = None,
-    ports: machines.Ports = None,
     readmit: Annotated[str, machines.flag("Lift the bar on machines that computed wrongly.", metavar="NAME,...")] = "",
     failure_domain: machines.FailureDomain = None,
     drain_wait: machines.DrainWait = Timing().drain_s,
@@ -172,19 +169,15 @@ def train(
         vet_code=mandate.vet_code,
         longest_operation_s=_if_given(longest_operation),
     )
-    machine = machine or socket.gethostname()
     if secret_file and machines.addresses(coordinators)[1:]:
         log_in_etcd = disks.etcd_settings_with_standbys(run_dir, etcd, etcd_name, etcd_tls, secret_file)
     else:
         log_in_etcd = disks.etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file)
-    cluster = runtime.Cluster(
+    cluster = here.cluster(
         listen=Address.parse(listen),
         coordinators=machines.addresses(coordinators),
         secret_file=secret_file,
         workers=given.workers_per_machine if workers is None and secret_file else workers,
-        machine=machine,
-        host=host,
-        ports=parse_ports(ports),
         failure_domain=failure_domain,
         drain_wait_s=drain_wait,
         on_sigterm=on_sigterm,

@@ -2,7 +2,6 @@
 
 import contextlib
 import secrets
-import socket
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -15,21 +14,17 @@ from meshcut.cli import etcd as disks
 from meshcut.commits.etcd_settings import remembered_name
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
-from meshcut.runtime.os.addresses import parse_ports
 from meshcut.storage.kinds import is_rehearsal
 
 NEW_RUN_DIR = "A new one, as for `meshcut train`."
 
 
 @dataclass(frozen=True)
-class TrialFlags:
+class TrialFlags(machines.ThisMachine):
     """The flags with which other machines take part."""
 
     listen: Annotated[str, machines.flag("Where agents reach this command.", metavar="HOST:PORT")] = "127.0.0.1:0"
     secret_file: machines.SecretFile = None
-    machine: machines.MachineName = ""
-    host: machines.Host = None
-    ports: machines.Ports = None
     failure_domain: machines.FailureDomain = None
     etcd: disks.EtcdEndpoints = ""
     etcd_name: disks.EtcdName = ""
@@ -48,13 +43,10 @@ class TrialFlags:
         with tempfile.TemporaryDirectory(prefix=f"meshcut-{command}-") as scratch:
             directory = str(run_dir or scratch)
             name = self.etcd_name or remembered_name(directory) or f"{command}-{secrets.token_hex(8)}"
-            cluster = runtime.Cluster(
+            cluster = self.cluster(
                 listen=Address.parse(self.listen),
                 secret_file=self.secret_file,
                 workers=workers,
-                machine=self.machine or socket.gethostname(),
-                host=self.host,
-                ports=parse_ports(self.ports),
                 failure_domain=self.failure_domain,
                 etcd=disks.etcd_settings(directory, self.etcd, name, self.etcd_tls, self.secret_file),
                 rehearsal=run_dir is None or is_rehearsal(),  # Nothing in `scratch` is meant to last.

@@ -139,8 +139,8 @@ class SlurmAllocation(NamedTuple):
     restarts: str
 
 
-class Audit(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The latest pass over a resumed run's earlier batches (see job/audit.py), and how far it has come."""
+class Recheck(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The latest pass over a resumed run's earlier batches (see job/recheck.py), and how far it has come."""
 
     generation: int
     """The generation in which it began."""
@@ -150,7 +150,7 @@ class Audit(msgspec.Struct, frozen=True, omit_defaults=True):
     held: tuple[tuple[int, Save], ...] = ()
     """The entry and the save of each commit that is kept until it has passed.
 
-    The last is the one that was resumed. An earlier command may have left its own audit open, and then its commit comes
+    The last is the one that was resumed. An earlier command may have left its recheck open, and then its commit comes
     first, because the steps since then may have had other data.
     """
     allocation: SlurmAllocation | None = None

@@ -52,17 +52,17 @@ class OpenCommit(Reader):
     """What to tell the user, if the log comes from the machines' copies."""
 
     def doubt_about_data(self) -> str | None:
-        """Says so if its data has yet to be audited, and raises BadInput if the audit has found other data."""
-        audit, step = self.log.audit, self.commit.step
-        if not audit or not audit.is_open or step <= (sound := audit.steps_held[0]):
+        """Says so if its data has yet to be rechecked, and raises BadInput if the recheck has found other data."""
+        recheck, step = self.log.recheck, self.commit.step
+        if not recheck or not recheck.is_open or step <= (sound := recheck.steps_held[0]):
             return None
-        if audit.failure:
+        if recheck.failure:
             raise BadInput(
-                f"Step {step} may have trained on changed data: the run's audit found that {audit.failure.rstrip('.')}."
+                f"Step {step} may have trained on changed data: a recheck found that {recheck.failure.rstrip('.')}."
                 f" Name step {sound}, which is from before the change. To accept the change, first run `meshcut train` "
                 "on that run with --allow-change data."
             )
-        return f"The run was resumed at step {sound}, and its audit has yet to confirm that the data is unchanged."
+        return f"The run was resumed at step {sound}, and its recheck has yet to confirm that the data is unchanged."
 
 
 def open_log(

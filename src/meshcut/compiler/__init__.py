@@ -13,17 +13,3 @@ from meshcut.compiler.driver import (
 from meshcut.compiler.kernel_trials import with_tried_kernels
 from meshcut.compiler.options import Options
 from meshcut.compiler.plan_file import PlanDoesNotApply
-
-__all__ = [
-    "Compiled",
-    "Options",
-    "PlanDoesNotApply",
-    "accelerator_of",
-    "compile_for_jax_arrays",
-    "compile_function",
-    "compile_job",
-    "compile_to_run",
-    "is_plan_for",
-    "job_on_best_mesh",
-    "with_tried_kernels",
-]

@@ -9,9 +9,17 @@ from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.hardware.target import Target, Work
 from meshcut.ir import Barrier, Cond, Op, Region
-from meshcut.ir.control_flow import trips_of
+from meshcut.ir.control_flow import due_fraction_of, trips_of
 from meshcut.ir.fingerprint import signature
-from meshcut.passes import FuseAttention, MergeRowSlices, MultiplyInFloat8, Reroll, RouteExperts
+from meshcut.passes import (
+    FuseAttention,
+    MergeRowSlices,
+    MultiplyInFloat8,
+    Reroll,
+    RouteBiases,
+    RouteExperts,
+    UpdateRows,
+)
 from meshcut.passes.remat.keep_activations import find_recomputations
 from meshcut.rules import rule_for
 from meshcut.rules.ops.routed import routed_work
@@ -36,7 +44,7 @@ def arithmetic(function: PlannedFunction) -> Arithmetic:
     """Returns the times for one call."""
     timeline, target, devices = function.timeline, function.target, function.problem.mesh.size
     # Rerolling changes no arithmetic, and leaves far fewer operations to count. The other rewrites choose kernels.
-    first = (Reroll, MergeRowSlices, FuseAttention, RouteExperts, MultiplyInFloat8)
+    first = (UpdateRows, Reroll, MergeRowSlices, FuseAttention, RouteExperts, RouteBiases, MultiplyInFloat8)
     rerolls = len(list(takewhile(lambda each: isinstance(each, first), function.rewrites)))
     written = (*function.earlier_graphs, function.problem.graph)[rerolls] if rerolls else function.function.graph
 
@@ -68,7 +76,7 @@ def seconds_by_line(region: Region, target: Target, known: dict[Hashable, float]
             inner = [seconds_by_line(each, target, known) for each in op.regions]
             counted = [max(inner, key=lambda branch: sum(branch.values()))] if isinstance(op, Cond) else inner
             for line, seconds in (item for each in counted for item in each.items()):
-                lines[line] += trips_of(op) * seconds
+                lines[line] += trips_of(op) * due_fraction_of(op) * seconds
             continue
         if (key := signature(op)) not in known:
             known[key] = _seconds(op, rule.work if (rule := rule_for(op)) else Work(), target)

@@ -1,14 +1,14 @@
 """Builds a job's functions in parallel, and bundles the executables with the figures that the compiler promises."""
 
 import logging
-import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
+from meshcut.backends.accelerator.reordering import is_doubled
 from meshcut.backends.bounds import memory_figures, slot_bytes
-from meshcut.backends.executable import SHAPES, WAITING, Bundle, Executable, is_evaluation
+from meshcut.backends.executable import SHAPES, Bundle, Executable, MoreMemory, is_evaluation
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
@@ -21,7 +21,6 @@ from meshcut.frontend.function import TracedFunction
 from meshcut.hardware.target import Target
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.passes import PipelineStages
-from meshcut.spmd.program import DEADLINES, PipelinedScan
 from meshcut.spmd.traffic import traffic
 from meshcut.support.units import describe_bytes
 from meshcut.support.watchers import announce_build
@@ -34,8 +33,6 @@ MOST_EFFORT = 10_000
 """The limit on each sequence of last resorts, in the units of `build_effort`. It is a minute or so."""
 SPARE_EFFORT = 2 / 3 * MOST_EFFORT
 """The effort after which a search tries nothing that seldom helps."""
-WAITS = 0.03
-"""The part of its replayed time that a step may wait for collectives before other deadlines are worth two builds."""
 NATIVE_UNSEEN_BYTES, NATIVE_ERROR = 1 << 24, 0.02
 """The native engine's scratch and message buffers do not grow with the arrays, so a large plan's estimate is close."""
 
@@ -45,6 +42,7 @@ class Built(NamedTuple):
 
     functions: dict[str, PlannedFunction]
     bundle: Bundle
+    more_memory: MoreMemory | None = None
 
     @property
     def main(self) -> PlannedFunction:
@@ -82,7 +80,9 @@ class Builder:
         """Returns the estimate to aim for under a cap, before any build has shown how far out the estimates are."""
         is_close = self.engine == "native" and not root.target.needs_overlap(root.mesh)  # Overlap holds more copies.
         close_bytes = (1 - NATIVE_ERROR) * cap_bytes - NATIVE_UNSEEN_BYTES if is_close else 0
-        return max(FIRST_BUDGET * cap_bytes, close_bytes)
+        state_bytes = sum(leaf.type.bytes for leaf in root.graph.params[: root.boundary.carried]) / root.mesh.size
+        doubled_bytes = state_bytes if is_doubled(state_bytes, root.target, root.mesh.size) else 0
+        return max(FIRST_BUDGET * cap_bytes - doubled_bytes, close_bytes)
 
     def build(self, candidate: Candidate) -> Built:
         """Builds a candidate for the main function, and the auxiliary functions to match."""
@@ -100,28 +100,6 @@ class Builder:
         plain = replace(candidate, overlaps=False) if candidate.overlaps else candidate
         return self.without_pipelining(candidate.target).build(plain)
 
-    def with_best_deadlines(self, built: Built) -> Built:
-        """Builds a plan with the other deadlines too, if XLA's schedule overlaps less than the plan assumes."""
-        name, main = main_name(built.functions), built.main
-
-        def replayed_s(each: Built, kind: str = "") -> float:
-            return sum(s for part, s in each.bundle.functions[name].replayed.items() if part.startswith(kind))
-
-        drains = any(isinstance(each, PipelinedScan) and each.bodies[2].results for each in main.program.main.walk())
-        is_late = replayed_s(built) > main.timeline.seconds and replayed_s(built, WAITING) > WAITS * replayed_s(built)
-        if not (is_late and drains and built.bundle.functions[name].overlaps):
-            return built
-        allowance.charge(len(DEADLINES[1:]) * allowance.BUILT_FOR_ACCELERATOR * build_effort(main))
-        if allowance.is_used_up():
-            return built
-        logger.info("The compiled plan waits for its collectives, so XLA tries two other orders")
-        others = [replace(main, deadlines=each).lower() for each in DEADLINES[1:]]
-        for each in others:
-            self.start(name, each)
-        rivals = (self.build_planned(built.functions | {name: each}) for each in others)
-        fitting = [each for each in rivals if each.bundle.peak_bytes <= (self.cap_bytes or math.inf)]
-        return min([built, *fitting], key=replayed_s)
-
     def without_pipelining(self, target: Target) -> "Builder":
         """Returns a builder that does not let XLA pipeline collectives. It does so on GPUs, and that takes memory."""
         return replace(self, numerics=self.numerics | UNPIPELINED) if target.platform == "cuda" else self
@@ -136,6 +114,7 @@ class Builder:
     def build_planned(self, planned: Mapping[str, PlannedFunction]) -> Built:
         """Builds the given functions, and plans and builds any auxiliary function that is missing among them."""
         main = planned[main_name(planned)]
+        self.start(main_name(planned), main)  # It takes longest, so all else is done while XLA compiles it.
         announce_build(main, self.cap_bytes)
         functions, building = {}, {}
         for name in dict.fromkeys([*planned, *self.traced]):
@@ -143,7 +122,6 @@ class Builder:
                 planned.get(name) or plan_auxiliary(name, self.traced[name], main, self.room_bytes).lower()
             )
             building[name] = self.start(name, functions[name])
-        # The figures are worked out while XLA compiles.
         mesh, target = main.problem.mesh, main.target
         sent = traffic(main.program, target, skips_idle=self.engine == "native")
         rewrites = tuple(main.describe_rewrites())

@@ -4,6 +4,7 @@ A check runs at a small size, where the search takes no rewrite, and the real jo
 the search would combine are combined here too, which also saves builds.
 """
 
+import contextlib
 import re
 from collections.abc import Callable
 from dataclasses import replace
@@ -19,7 +20,7 @@ from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.compiler.proposals import starting_point
 from meshcut.compiler.proposals.microbatches import batch_of
 from meshcut.compiler.proposals.rerolling import rerolled_at_any_cost
-from meshcut.compiler.proposals.stages import with_stages
+from meshcut.compiler.proposals.stages import in_waves, with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
 from meshcut.ir import Region, Scan
@@ -97,7 +98,7 @@ def start_build(planned: PlannedFunction, like: Bundle) -> Callable[[], Compiled
 
     def finish() -> Compiled:
         with own_settings(planned.function.settings):
-            functions, bundle = builder.build_planned({"call": planned})
+            functions, bundle, _ = builder.build_planned({"call": planned})
         return Compiled(bundle, b"", None, partial(dict, functions))
 
     with own_settings(planned.function.settings):
@@ -194,6 +195,9 @@ def _microbatching(start: Variant) -> Variant:
 def _staging(start: Variant) -> Variant:
     if (stages := min((each for each in divisors(start.mesh.size) if each > 1), default=None)) is None:
         raise PassDoesNotApply("the mesh has only one device")
+    with contextlib.suppress(BadInput):
+        if staged := in_waves(with_stages(start, stages, 2 * stages)):
+            return staged
     return with_stages(start, stages, None)
 
 

@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 from meshcut.compiler.exploration import Exploration, first_solve, timeline_scale
 from meshcut.compiler.planned_function import Candidate
-from meshcut.compiler.proposals.stages import proposed_pipeline, without_padded_state
+from meshcut.compiler.proposals.keep_activations import keepable_bytes
+from meshcut.compiler.proposals.stages import in_waves, proposed_pipeline, without_padded_state
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.planner.memory_budget import CLOSE_TO_BOUND, TIE
 from meshcut.planner.solver import Solution
@@ -24,6 +25,8 @@ FINALISTS = 6
 """The most candidates that are lowered to programs, so that their timelines can rank them."""
 LINK_BOUND = 0.3
 """Accelerators try stages if the best plan without them communicates for more than this fraction of its time."""
+MOST_HELD = 0.5
+"""Waves are worth a search of their own only if they cut a pipeline's activations to this part."""
 FIRST_BUDGET = 0.87
 """The first budget, as a fraction of the cap. The rest is for what the estimate cannot see, such as scratch space."""
 
@@ -49,6 +52,10 @@ class Frontier:
         self._candidates: dict[Point, Candidate] = {}
         self._last_limit_bytes: float | None = None
         """The budget of the latest search, if there has been one."""
+
+    @property
+    def solved(self) -> list[Variant]:
+        return list(self._solved)
 
     def best(self, budget_bytes: float | None) -> Candidate:
         """Searches, and returns the candidate within the budget whose timeline is shortest, or one of the smallest.
@@ -78,11 +85,9 @@ class Frontier:
         points = self._finalists(variants, budget_bytes)
         first = _first_that_ties(points, self._seconds)
         opinions = first.variant.solutions.second_opinions(first.solution, budget_bytes)
-        if self.root.target.exposed_fraction < 1:
-            seconds = self._candidate(first, budget_bytes).lower().timeline.seconds
-            if seconds > (1 + CLOSE_TO_BOUND) * first.solution.seconds:
-                opinions += first.variant.solutions.with_full_links(first.solution, budget_bytes)
         points += [Point(first.variant, each) for each in opinions]
+        if self.root.target.exposed_fraction < 1:
+            points += self._for_full_links(first, points, budget_bytes)
         if len(points) == 1 or self._is_sum_enough(self._candidate(first, budget_bytes)):
             return self._candidate(first, budget_bytes)
         timelines = {each: self._candidate(each, budget_bytes).lower().timeline.seconds for each in points}
@@ -91,6 +96,22 @@ class Frontier:
                 "A finalist of %.4g bytes sums to %.5g s, and takes %.5g s", each.peak_bytes, each.seconds, seconds
             )
         return self._candidate(_first_that_ties(points, timelines.__getitem__), budget_bytes)
+
+    def _for_full_links(self, first: Point, points: list[Point], budget_bytes: float | None) -> list[Point]:
+        """Solves again if the links cannot hide what the sum has assumed.
+
+        Gathered weights are then worth keeping for the backward pass, so the rival with most room is solved too.
+        """
+        seconds = self._candidate(first, budget_bytes).lower().timeline.seconds
+        if seconds <= (1 + CLOSE_TO_BOUND) * first.solution.seconds:
+            return []
+        rivals = (each for each in points if self._seconds(each) <= (1 + CLOSE_TO_BOUND) * self._seconds(first))
+        starts = {each.variant: each for each in (min(rivals, key=lambda each: each.solution.peak_bytes), first)}
+        return [
+            Point(variant, each)
+            for variant, start in starts.items()
+            for each in variant.solutions.with_full_links(start.solution, budget_bytes)
+        ]
 
     @staticmethod
     def _is_sum_enough(candidate: Candidate) -> bool:
@@ -115,11 +136,13 @@ class Frontier:
             self._stages_wait = False
             if staged := proposed_pipeline(self.root, least_gain=0):
                 # The others' sums are too low here, and would rule out its every move.
-                self._start_apart(staged, budget_bytes, variants // 2)
-        if unpadded := without_padded_state(last := self._starts[-1]):
+                self._start_apart(in_waves(staged) or staged, budget_bytes, variants // 2)
+        if (last := self._starts[-1]).pipeline:
             wanted_bytes = last.solutions.fastest.peak_bytes if last.is_solved else last.least_bytes
-            if wanted_bytes > limit_bytes:
+            if wanted_bytes > limit_bytes and (unpadded := without_padded_state(last)):
                 self._start_apart(unpadded, budget_bytes, variants)
+            if wanted_bytes + keepable_bytes(last) > limit_bytes and (leaner := in_waves(self._starts[-1], MOST_HELD)):
+                self._start_apart(leaner, budget_bytes, variants)
 
         solutions = min(self._solved, key=rank).solutions
         if earlier_bytes is not None and earlier_bytes < limit_bytes and solutions.is_settled(earlier_bytes):

@@ -23,7 +23,6 @@ from meshcut.planner.cost import numbered
 from meshcut.planner.strategies import is_valid
 from meshcut.rules import Strategy
 from meshcut.sharding import Mesh
-from meshcut.spmd.program import DEADLINES
 
 VERSION = 3
 
@@ -53,7 +52,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
     optimality_gap: float = 1.0
     estimated_bytes: float = 0.0
     is_frugal: bool = False
-    deadlines: tuple[float, float] = DEADLINES[0]
+    staggers: bool = False
 
     @staticmethod
     def of(candidate: Candidate) -> "FunctionPlan":
@@ -71,7 +70,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             candidate.optimality_gap,
             candidate.estimated_bytes,
             candidate.is_frugal,
-            candidate.deadlines,
+            candidate.staggers,
         )
 
     def replay(self, as_written: Variant) -> Candidate:
@@ -93,7 +92,7 @@ class FunctionPlan(msgspec.Struct, frozen=True):
             may_rewrite=self.may_rewrite,
             earlier_graphs=variant.earlier_graphs,
             is_frugal=self.is_frugal,
-            deadlines=self.deadlines,
+            staggers=self.staggers,
         )
 
     def _strategies_for(self, problem: Problem) -> list[Strategy]:

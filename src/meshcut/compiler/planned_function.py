@@ -10,7 +10,6 @@ from meshcut.backends.interface import DeviceFunction
 from meshcut.frontend.function import AnnotatedLeaf, TracedFunction
 from meshcut.hardware.target import Target
 from meshcut.ir import Region
-from meshcut.ir.fingerprint import fingerprint
 from meshcut.ir.keys import stored_sharding, stored_type
 from meshcut.passes import Microbatch, Rewrite
 from meshcut.planner import Problem
@@ -18,7 +17,7 @@ from meshcut.rules import Strategy
 from meshcut.sharding import Sharding
 from meshcut.spmd import Array, Program
 from meshcut.spmd.lowering import lower
-from meshcut.spmd.program import DEADLINES, PipelinedScan, program_hash
+from meshcut.spmd.program import program_hash
 from meshcut.spmd.timeline import Timeline, simulate
 
 
@@ -45,8 +44,8 @@ class Candidate:
     """The graph that each rewrite was applied to."""
     is_frugal: bool = False
     """Whether a pipeline fills its bubbles only in part. The search sets it after a near miss (journal/bubbles.md)."""
-    deadlines: tuple[float, float] = DEADLINES[0]
-    """Those of each `PipelinedScan`."""
+    staggers: bool = True
+    """Whether the transfers around a pipeline go stage by stage. A stored plan that does not say so has none."""
 
     def lower(self) -> "PlannedFunction":
         """Partitions the function into its per-device program."""
@@ -65,9 +64,7 @@ class Candidate:
     def _lowered(self) -> "PlannedFunction":
         choices = {field.name: getattr(self, field.name) for field in fields(Candidate)}
         sharded = self.problem.sharded(self.strategies, self.target)
-        program = lower(sharded, self.overlaps, self.is_frugal)
-        for loop in (each for each in program.main.walk() if isinstance(each, PipelinedScan)):
-            loop.deadlines = self.deadlines
+        program = lower(sharded, self.overlaps, self.is_frugal, self.staggers)
         return PlannedFunction(**choices, program=program)
 
     def describe_rewrites(self) -> list[str]:
@@ -88,8 +85,7 @@ class PlannedFunction(Candidate):
 
     @cached_property
     def hash(self) -> str:
-        digest = program_hash(self.program)
-        return digest if self.deadlines == DEADLINES[0] else fingerprint(digest, self.deadlines).digest[: len(digest)]
+        return program_hash(self.program)
 
     @property
     def state_shardings(self) -> list[Sharding]:

@@ -8,6 +8,7 @@ from meshcut.compiler import allowance
 from meshcut.compiler.building import Builder, Built
 from meshcut.compiler.captured import captured_warnings
 from meshcut.compiler.frontier import FIRST_BUDGET
+from meshcut.compiler.options import Options
 from meshcut.compiler.planned_function import PlannedFunction
 from meshcut.compiler.request import Request
 from meshcut.compiler.search import quick_search
@@ -27,12 +28,13 @@ MOST_ANNOTATIONS_CHECKED = 2
 
 def refusal(built: Built, cap_bytes: int, request: Request, builder: Builder) -> DoesNotFit:
     """Returns the error for the smallest build that was found."""
-    functions, bundle = built
+    functions, bundle = built.functions, built.bundle
     name = max(functions, key=lambda name: bundle.functions[name].peak_bytes)
     explanation = Explanation(functions[name].problem, bundle.target, functions[name].strategies, cap_bytes)
     subject = {"step": "This step", "call": "This function"}.get(name, f"This job's `{name}`")
     lines = _describe(subject, explanation, bundle, cap_bytes, functions[name])
     lines += captured_warnings(functions)
+    lines += _flags_to_drop(request.options)
     lines += _annotations_to_drop(explanation, bundle, cap_bytes, request, builder)
     lines += _suggestions(explanation, bundle, cap_bytes)
     return DoesNotFit("\n".join(lines))
@@ -69,6 +71,13 @@ def _describe(
     elif rewrites := function.describe_rewrites():
         lines += ["That is after Meshcut chose to:", *(f"  {each}" for each in rewrites)]
     return lines
+
+
+def _flags_to_drop(options: Options) -> Iterator[str]:
+    """Either loop holds the whole batch's activations if the step needs, say, their maximum before it can go on."""
+    given = {"--stages": options.stages, "--microbatches": options.microbatches}
+    if flags := " and ".join(f"{flag} {count}" for flag, count in given.items() if count is not None):
+        yield f"Only plans with {flags} were tried. Meshcut's own choice may need less."
 
 
 def _annotations_to_drop(

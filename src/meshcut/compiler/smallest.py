@@ -29,7 +29,7 @@ from meshcut.compiler.proposals.loops import BUFFER_BYTES, propose_loops
 from meshcut.compiler.proposals.microbatches import with_any_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import MOST_MEMORY, may_fit_unrolled
-from meshcut.compiler.proposals.stages import with_stages, without_padded_state
+from meshcut.compiler.proposals.stages import in_waves, with_stages, without_padded_state
 from meshcut.compiler.request import Request
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput, DoesNotFit
@@ -242,7 +242,8 @@ def _smallest_of(variant: Variant) -> Candidate:
 def _starts(root: Variant) -> Iterator[list[Variant]]:
     """Yields the most extreme start of each kind, and then the next of each. Stages seldom help, so they wait."""
     for starts in zip_longest(*with_any_microbatches(root), [root], chain([None], _with_any_stages(root))):
-        yield [each for start in starts if start for each in (without_padded_state(start), start) if each]
+        unpadded = (each for start in starts if start for each in (without_padded_state(start), start) if each)
+        yield [each for start in unpadded for each in (in_waves(start), start) if each]
 
 
 def _with_any_stages(root: Variant) -> Iterator[Variant]:

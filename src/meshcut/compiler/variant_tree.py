@@ -14,6 +14,7 @@ import logging
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import islice
 
 from meshcut.compiler.proposals import MEMORY_SAVERS, Proposer
@@ -21,7 +22,7 @@ from meshcut.compiler.proposals.keep_activations import (
     keepable_bytes,
 )
 from meshcut.compiler.proposals.loops import propose_loops
-from meshcut.compiler.proposals.microbatches import propose_microbatches, with_enough_microbatches
+from meshcut.compiler.proposals.microbatches import batch_of, propose_microbatches, with_enough_microbatches
 from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.variant import LEAST_PROGRESS, Variant
 from meshcut.errors import BadInput
@@ -34,6 +35,8 @@ MOST_MOVED_OPERATIONS = 200_000
 """The limit on making variants for one budget, counted in their operations. It is 15 s or so of work."""
 MOST_MOVES = 60
 """The same limit for small functions, in moves."""
+WITHIN_REACH_OF_TILES = 2
+"""A large step that needs more than this many times its budget gets microbatches before loops over temporaries."""
 MOST_LEVELS = 4
 """The most openings. The usual ones recompute nothing, each layer, groups of layers, and tiles of a layer."""
 MEMORY_BOUND, NEGLIGIBLE_S = 0.2, 5e-3
@@ -72,6 +75,13 @@ class VariantTree:
         self.entries = [
             Entry(each, None, MEMORY_SAVERS if each.may_rewrite else (), may_keep=each.may_rewrite) for each in starts
         ]
+
+    @cached_property
+    def _spread(self) -> float:
+        """The number of microbatches that leave each device one example."""
+        start = self.entries[0].variant
+        examples = [start.graph.params[position].shape[dim] for position, dim in batch_of(start.function)]
+        return min(examples, default=0) / start.mesh.size
 
     def openings(self, start: Entry) -> Iterator[Entry]:
         """Yields each level of recomputation with the fewest microbatches that fit, down to one that needs none."""
@@ -112,6 +122,8 @@ class VariantTree:
         """Yields an entry, and then ever more recomputation and tiling, until one may fit."""
         yield entry
         for move in (propose_remat, propose_loops):
+            if move is propose_loops and self._needs_microbatches_first(entry.variant):
+                return
             while move in entry.savers and (least_bytes := entry.variant.least_bytes) > self.limit_bytes:
                 found = entry.made[move] if move in entry.made else self.move(entry, move)
                 leaner = [each for each in found if each.variant.least_bytes < (1 - LEAST_PROGRESS) * least_bytes]
@@ -121,6 +133,11 @@ class VariantTree:
                     leaner, key=lambda each: (max(each.variant.least_bytes, self.limit_bytes), each.variant.least_s)
                 )
                 yield entry
+
+    def _needs_microbatches_first(self, variant: Variant) -> bool:
+        """Returns whether a large graph, which takes a second for each tiled temporary, is far from fitting."""
+        has_more = variant.may_microbatch and variant.microbatches < self._spread
+        return variant.is_large and has_more and variant.least_bytes > WITHIN_REACH_OF_TILES * self.limit_bytes
 
     def _entry(self, variant: Variant, parent: Entry, savers: tuple[Proposer, ...]) -> Entry:
         """Returns a variant's entry, which is new unless rewrites that commute have reached it by another way."""

@@ -7,8 +7,6 @@ import contextlib
 import dataclasses
 import hashlib
 import os
-import random
-import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -34,20 +32,6 @@ SAMPLED_RECORDS = 16
 _SHUFFLE_ROUNDS = 4
 
 Stamp = tuple[int, int, int, int]
-
-
-@contextlib.contextmanager
-def aside_from_random_numbers() -> Iterator[None]:
-    """Runs a block with the global generators seeded, and puts them back, since a dataset may draw from them."""
-    with contextlib.ExitStack() as stack:
-        stack.callback(random.setstate, random.getstate())
-        stack.callback(np.random.set_state, np.random.get_state(legacy=False))
-        random.seed(0)
-        np.random.set_state(np.random.RandomState(0).get_state())  # `seed` would pass for the user's setting.
-        if generator := getattr(sys.modules.get("torch"), "default_generator", None):
-            stack.callback(generator.set_state, generator.get_state())
-            generator.manual_seed(0)
-        yield
 
 
 def stamp_of(path: str) -> Stamp:

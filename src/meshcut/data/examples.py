@@ -7,9 +7,10 @@ from typing import Any
 import jax
 import numpy as np
 
-from meshcut.data.corpus import aside_from_random_numbers, hash_dataset
+from meshcut.data.corpus import hash_dataset
 from meshcut.data.corpus import shuffled as shuffled
 from meshcut.data.records import detached, hash_record
+from meshcut.data.seeding import seeded
 from meshcut.data.sources import Indexed, Source, positive
 from meshcut.data.stacking import Records, stacked
 from meshcut.errors import BadInput, DataFault
@@ -82,7 +83,7 @@ class Examples(Indexed):
     def hash_records(self) -> int:
         """Hashes some examples as they come out too, since a dataset may mix, shuffle or map the records behind it."""
         count = self.examples_a_pass
-        with aside_from_random_numbers():
+        with seeded(0, leaves_no_trace=True):  # A trace would pass for the user's own setting.
             facts: list[Any] = [count, self.is_shuffled, self.hash_corpus()]
             reach = min(count, _FURTHEST_EXAMPLE)
             indices = {*range(min(count, _FIRST_EXAMPLES)), *range(0, reach, max(reach // _SPACED_EXAMPLES, 1))}

@@ -17,7 +17,7 @@ from meshcut.data import packing, placing
 from meshcut.data.adapters import as_source
 from meshcut.data.cursor import MOST_PACKED_BYTES, PLACE_BYTES, PLACES_A_SOURCE, Cursor
 from meshcut.data.mixture import Stage
-from meshcut.data.nests import in_order_of, map_nests
+from meshcut.data.nests import map_nests
 from meshcut.data.reader import Draw, Reader
 from meshcut.data.records import detached, hash_record
 from meshcut.data.rows import Rows
@@ -199,7 +199,7 @@ class Feed:
         if not self._transform:
             return batch
         loaded = map_nests(lambda leaf: np.asarray(leaf) if isinstance(leaf, Rows) else leaf, batch)
-        result = self._transform(in_order_of(batch, loaded), np.random.Generator(np.random.PCG64(seed)))
+        result = self._transform(loaded, np.random.Generator(np.random.PCG64(seed)))
         if not jax.tree.leaves(result):
             raise BadInput(f"The Feed's `transform` has returned {result!r}. Have it return the batch.")
         return result

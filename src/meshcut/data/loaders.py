@@ -18,7 +18,7 @@ from meshcut.data.corpus import hash_dataset
 from meshcut.data.cursor import Form
 from meshcut.data.kept_generators import KeptGenerators, kept_by
 from meshcut.data.map_style import is_plain_table
-from meshcut.data.nests import leaves_in_order, map_in_order
+from meshcut.data.nests import leaves_in_order, map_nests
 from meshcut.data.records import detached, hash_record
 from meshcut.data.samplers import Sampling, plain_loader
 from meshcut.data.seeding import generators_restored, mixed, seed_all, seeded
@@ -159,7 +159,7 @@ class LoadedExamples(Indexed):
             shape, rows = (len(records), *leaf.shape[1:]), functools.partial(load, next(numbers))
             return Column(shape, leaf.numpy().dtype, rows, records.same_everywhere)
 
-        return map_in_order(column, like)
+        return map_nests(column, like)
 
 
 class _Reading:

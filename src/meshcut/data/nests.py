@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 from collections.abc import Callable, Mapping, MutableMapping
+from functools import partial
 from typing import Any
 
 import jax
@@ -13,8 +14,13 @@ def map_nests(
     *nests: Any,
     is_leaf: Callable[[Any], bool] | None = None,
     maps_attributes: bool = True,
+    sorts_keys: bool = False,
 ) -> Any:
-    """Does what `jax.tree.map` does, and also opens every mapping and dataclass."""
+    """Does what `jax.tree.map` does, and also opens every mapping and dataclass.
+
+    Unlike JAX, it keeps the order of a dict, which a step may use.
+    """
+    map_children = partial(map_nests, function, is_leaf=is_leaf, sorts_keys=sorts_keys)
 
     def with_attributes(result: Any, keys: set[Any], first: Any, *others: Any) -> Any:
         """Maps the arrays that a container holds beside its `keys`, of which a copy has the old values."""
@@ -33,45 +39,33 @@ def map_nests(
         if isinstance(first, Mapping):
             result: Any = copy.copy(first) if isinstance(first, MutableMapping) else {}
             for key in first:
-                result[key] = map_nests(function, *(each[key] for each in (first, *others)), is_leaf=is_leaf)
+                result[key] = map_children(*(each[key] for each in (first, *others)))
             return with_attributes(result, set(first), first, *others)
         if dataclasses.is_dataclass(first) and not isinstance(first, type):
             result = copy.copy(first)
             for field in dataclasses.fields(first):
                 children = (getattr(each, field.name) for each in (first, *others))
-                object.__setattr__(result, field.name, map_nests(function, *children, is_leaf=is_leaf))
+                object.__setattr__(result, field.name, map_children(*children))
             return with_attributes(result, {field.name for field in dataclasses.fields(first)}, first, *others)
         return function(first, *others)
 
-    return jax.tree.map(inside, *nests, is_leaf=is_leaf)
+    def is_not_for_jax(node: Any) -> bool:
+        return (isinstance(node, dict) and not sorts_keys) or bool(is_leaf and is_leaf(node))
+
+    return jax.tree.map(inside, *nests, is_leaf=is_not_for_jax)
 
 
 def leaves_in(nest: Any) -> list[Any]:
-    """Returns the leaves that `map_nests` finds, but for attributes, which the hashes in stored runs lack."""
+    """Returns the leaves as stored runs have hashed them: with dicts sorted, and without the nest's attributes."""
     leaves: list[Any] = []
-    map_nests(leaves.append, nest, maps_attributes=False)
+    map_nests(leaves.append, nest, maps_attributes=False, sorts_keys=True)
     return leaves
 
 
-def map_in_order(function: Callable[[Any], Any], nest: Any, is_leaf: Callable[[Any], bool] | None = None) -> Any:
-    """Maps a nest of mappings, tuples and lists. Unlike JAX, it keeps the order of a dict, which a step may use."""
-    if is_leaf and is_leaf(nest):
-        return function(nest)
-    if isinstance(nest, Mapping):
-        result: Any = copy.copy(nest) if isinstance(nest, MutableMapping) else {}
-        for key, child in nest.items():
-            result[key] = map_in_order(function, child, is_leaf)
-        return result
-    if type(nest) in (list, tuple) or (isinstance(nest, tuple) and hasattr(nest, "_fields")):
-        children = [map_in_order(function, child, is_leaf) for child in nest]
-        return type(nest)(*children) if hasattr(nest, "_fields") else type(nest)(children)
-    return function(nest)
-
-
 def leaves_in_order(nest: Any) -> list[Any]:
-    """Returns the leaves that `map_in_order` finds."""
+    """Returns the leaves that `map_nests` finds."""
     leaves: list[Any] = []
-    map_in_order(leaves.append, nest)
+    map_nests(leaves.append, nest)
     return leaves
 
 

@@ -114,7 +114,7 @@ class Made:
 
 
 class Readings:
-    """The readings that a process keeps for others, such as a batch loader and an auditor, whose job it serves."""
+    """The readings that a process keeps for others, such as a batch loader and a rechecker, whose job it serves."""
 
     MOST_KEPT = 4
 

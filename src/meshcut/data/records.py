@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from meshcut.data.nests import in_order_of, leaves_in, map_nests
+from meshcut.data.nests import leaves_in, map_nests
 from meshcut.data.rows import Rows
 from meshcut.ir.keys import to_stored
 
@@ -175,7 +175,7 @@ def joined(first: Any, skipped: int, second: Any) -> Any:
         rows[:-skipped], rows[-skipped:] = one[skipped:], other[:skipped]
         return rows
 
-    return in_order_of(first, map_nests(join, first, second, is_leaf=lambda leaf: has_rows(leaf, count)))
+    return map_nests(join, first, second, is_leaf=lambda leaf: has_rows(leaf, count))
 
 
 def _writable(leaf: Any) -> Any:

@@ -4,6 +4,7 @@ The user's sampler is never advanced. A copy of it is, with `set_epoch` called a
 that remembers nothing from one pass to the next can begin at any pass. Any other is replayed from its first.
 """
 
+import copy
 import io
 import itertools
 import pickle
@@ -27,7 +28,7 @@ _FIRST_DRAWS = 1 << 14
 """So many of a sampler's first indices, or batches, tell its order from another."""
 _KEPT_INDICES = 1 << 17
 _MOST_WALKS = 3
-"""Training and its audit are at different positions."""
+"""Training and its recheck are at different positions."""
 _LONGEST_PASS = 1 << 40
 """An endless sampler may give `sys.maxsize` as its length."""
 _WITHOUT_MEMORY = (
@@ -59,8 +60,8 @@ class Sampling:
         self._drops_last: bool = is_plain and batches.drop_last
         self.is_sequential = type(self._sampler) is torch_data.SequentialSampler
         self._walks: list[_Walk] = []
-        self._latest: tuple[int, Any, torch.Generator | None] | None = None
-        """The pass before which the sampler of `batches_of_a_pass` stands, with that copy and its generator."""
+        self._latest: tuple[int, Any, torch.Generator | None, Generators] | None = None
+        """The pass before which the sampler of `batches_of_a_pass` stands, with that copy and its generators."""
         for sampler in _layers(self._sampler):
             _require_whole_dataset(sampler)
 
@@ -101,21 +102,24 @@ class Sampling:
             raise _no_examples()
         return [index for batch in drawn for index in batch] if self._is_grouped else drawn
 
-    def batches_of_a_pass(self, passes: int = 0, seed: int = 0) -> list[list[Any]]:
+    def batches_of_a_pass(self, passes: int = 0, start: Generators | None = None) -> list[list[Any]]:
         """Returns the batches of one pass as the loader yields them, even if one is short.
 
-        `seed` is for a sampler that draws from the global generators.
+        `start` has the global generators as they are before the first pass. Only the loader then draws from them.
         """
         if not isinstance(self._sampler, Sized):
             raise DataFault("The DataLoader's sampler has no `len`, so it may never end. Give it one, to evaluate.")
-        can_jump = not passes or self._pass_length or type(self._sampler).__name__ == "SeedableRandomSampler"
-        if can_jump or not self._latest or self._latest[0] > passes:
-            self._latest = passes * bool(can_jump), *self._thawed(passes * bool(can_jump), seed=0)
-        (first, sampler, generator), self._latest = self._latest, None
+        jump = passes if type(self._sampler).__name__ == "SeedableRandomSampler" else 0
+        if jump or not self._latest or self._latest[0] > passes:
+            self._latest = jump, *self._thawed(jump, seed=0), copy.copy(start) or Generators.of_seed(0)
+        (first, sampler, generator, generators), self._latest = self._latest, None
         for number in range(first, passes + 1):
             _set_epoch(sampler, number)
-            drawn = list(itertools.islice(_draws(sampler, generator, (seed << 32) + number), len(self._sampler) + 1))
-        self._latest, drawn = (passes + 1, sampler, generator), drawn[: len(self._sampler)]
+            if start and generator is None:
+                with generators.in_use():  # A DataLoader draws its workers' seed first.
+                    torch.empty((), dtype=torch.int64).random_()
+            drawn = list(itertools.islice(_draws(sampler, generator, generators), len(self._sampler) + 1))
+        self._latest, drawn = (passes + 1, sampler, generator, generators), drawn[: len(self._sampler)]
         if self._is_grouped:
             return drawn
         size = self._plain_size
@@ -149,12 +153,12 @@ class Sampling:
             return None
         if type(sampler) not in _WITHOUT_MEMORY or self._is_grouped:
             for passes in range(2):
-                copy, generator = self._thawed(passes, seed=0)
-                _set_epoch(copy, passes)
-                before = _Frozen(copy, self._loader.dataset).state
-                drawn = list(itertools.islice(_draws(copy, generator, passes), len(sampler) + 1))
+                twin, generator = self._thawed(passes, seed=0)
+                _set_epoch(twin, passes)
+                before = _Frozen(twin, self._loader.dataset).state
+                drawn = list(itertools.islice(_draws(twin, generator, Generators.of_seed(passes)), len(sampler) + 1))
                 is_even = not self._is_grouped or all(len(batch) == self.batch_size for batch in drawn)
-                if len(drawn) != len(sampler) or not is_even or _Frozen(copy, self._loader.dataset).state != before:
+                if len(drawn) != len(sampler) or not is_even or _Frozen(twin, self._loader.dataset).state != before:
                     return None
         if self._is_grouped:
             return len(sampler) * self.batch_size
@@ -169,7 +173,7 @@ class Sampling:
     def _draw_first(self) -> list[Any]:
         sampler, generator = self._thawed(0, seed=0)
         _set_epoch(sampler, 0)
-        return list(itertools.islice(_draws(sampler, generator, seed=0), _FIRST_DRAWS))
+        return list(itertools.islice(_draws(sampler, generator, Generators.of_seed(0)), _FIRST_DRAWS))
 
     def _thawed(self, passes: int, seed: int) -> tuple[Any, torch.Generator | None]:
         """Returns a copy of the sampler, and its copy of the loader's generator if it has one."""
@@ -194,7 +198,7 @@ class Sampling:
             if self._pass_length or passes == first_pass:
                 sampler, generator = self._thawed(passes, seed)
             _set_epoch(sampler, passes)
-            count, draws = 0, _draws(sampler, generator, mixed(seed, passes))
+            count, draws = 0, _draws(sampler, generator, Generators.of_seed(mixed(seed, passes)))
             while drawn := list(itertools.islice(draws, _DRAWN_AT_ONCE)):
                 chunk = self._whole_batches(drawn, waiting)
                 count += sum(map(len, drawn)) if self._is_grouped else len(chunk)
@@ -342,11 +346,10 @@ def _set_epoch(sampler: Any, passes: int) -> None:
             each.set_epoch(passes)
 
 
-def _draws(sampler: Iterable[Any], generator: torch.Generator | None, seed: int) -> Iterator[Any]:
+def _draws(sampler: Iterable[Any], generator: torch.Generator | None, generators: Generators) -> Iterator[Any]:
     """Yields what a sampler yields in one pass. A batch is copied, since the sampler may reuse its list."""
     if generator is not None:  # A DataLoader draws its workers' seed first.
         torch.empty((), dtype=torch.int64).random_(generator=generator)
-    generators = Generators.of_seed(seed)
     with generators.in_use():
         drawing = (list(each) if type(each) is list else each for each in sampler)
     while True:

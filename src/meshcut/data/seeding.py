@@ -18,10 +18,13 @@ def mixed(*numbers: int) -> int:
     return xxhash.xxh3_64_intdigest(repr([int(each) for each in numbers]).encode()) >> 1
 
 
-def seed_all(seed: int) -> None:
-    """Seeds the global generators."""
+def seed_all(seed: int, leaves_no_trace: bool = False) -> None:
+    """Seeds the global generators. NumPy remembers that its own was seeded, unless the slower way is asked for."""
     random.seed(seed)
-    np.random.seed(seed % 2**32)
+    if leaves_no_trace:
+        np.random.set_state(np.random.RandomState(seed % 2**32).get_state())
+    else:
+        np.random.seed(seed % 2**32)
     if generator := _torchs_generator():
         generator.manual_seed(seed)
 
@@ -37,10 +40,10 @@ def generators_restored() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def seeded(seed: int) -> Iterator[None]:
+def seeded(seed: int, leaves_no_trace: bool = False) -> Iterator[None]:
     """Runs a block with seeded global generators."""
     with generators_restored():
-        seed_all(seed)
+        seed_all(seed, leaves_no_trace)
         yield
 
 

@@ -9,42 +9,34 @@ No machine is named a spare. The leader gives ranks to as many as the mesh needs
 import argparse
 import contextlib
 import hashlib
-import json
 import math
 import os
 import re
 import signal
 import socket
-import subprocess
 import sys
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from pathlib import Path
-from typing import IO
 
 import msgspec
 
+from meshcut.commits import Etcd, default_etcd_name
 from meshcut.errors import BadInput
 from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Address
-from meshcut.runtime.launch.result import TrainResult
 from meshcut.storage.kinds import bucket_url
 from meshcut.storage.permissions import make_own_directory
-from meshcut.system.descriptors import memory_file
 
 MESHCUT = (sys.executable, "-P", "-m", "meshcut.cli")
 """The command line that runs this installation of Meshcut."""
 COORDINATORS = 2
 """How many of the first machines run `meshcut train`."""
-COORDINATOR_PORTS = range(20000, 32000)
-"""These are below the ephemeral ports, so a dead coordinator's is not given to another of the job's processes."""
 MACHINES_PER_SPARE = 32
 MACHINE_OVERHEAD_BYTES = 4 << 30
 """The memory to ask for beyond the workers': for the agent, the batch loader, a coordinator and the compiler."""
 HAND_OVER = ("--on-sigterm", "hand-over")
 """For a launcher under which SIGTERM means that one machine is going away. Under Slurm it means that all are."""
-
-_TAIL_BYTES = 1 << 26
 
 
 class Roles(msgspec.Struct, frozen=True):
@@ -56,10 +48,10 @@ class Roles(msgspec.Struct, frozen=True):
     engine: str
     workers_per_machine: int
 
-    def command(self, coordinators: Sequence[str], own_address: str | None) -> list[str]:
+    def command(self, coordinators: Sequence[str], own_address: str | None, machine: str) -> list[str]:
         """Returns the arguments of `meshcut` for a machine, which has an address only if it is a coordinator.
 
-        The launcher adds what only it knows: the machine's name, its failure domain and the path of the secret.
+        The launcher adds what only it knows: the machine's failure domain and the path of the secret.
         """
         if own_address:
             command = ["train", *self.train_arguments, "--listen", own_address, "--json"]
@@ -68,7 +60,7 @@ class Roles(msgspec.Struct, frozen=True):
             command = ["agent", *(["--ports", ports] if ports else [])]
         command += ["--coordinators", ",".join(coordinators), "--run-dir", self.run_dir, "--engine", self.engine]
         # A launcher brings no new machine to take a leaving one's copies, and that one's disk stays for its return.
-        return [*command, "--workers", str(self.workers_per_machine), "--drain-wait", "0"]
+        return [*command, "--workers", str(self.workers_per_machine), "--drain-wait", "0", "--machine", machine]
 
 
 @dataclass(frozen=True)
@@ -190,12 +182,29 @@ def make_run_directory(path: str | Path) -> None:
         raise BadInput(f"Cannot create {path}: {error.strerror}. Choose another --run-dir.") from None
 
 
+def parser_for(description: str) -> argparse.ArgumentParser:
+    """Returns a parser of the flags by which a batch script or a manifest, which users may edit, passes `Roles` on."""
+    parser = argparse.ArgumentParser(description=f"{description} `meshcut submit` writes the call.")
+    for flag, kind in {"--workers": int, "--run-dir": str, "--secret-file": Path, "--engine": str}.items():
+        parser.add_argument(flag, type=kind, required=True)
+    parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
+    return parser
+
+
 def flag_value(arguments: Sequence[str], flag: str) -> str | None:
     """Returns the value that a flag has among a command's arguments."""
     parser = argparse.ArgumentParser(prog="meshcut train", add_help=False, allow_abbrev=False)
     parser.add_argument(flag, dest="value")
     value: str | None = parser.parse_known_args(arguments)[0].value
     return value
+
+
+def etcd_named_by(train_arguments: Sequence[str], run_dir: str | Path, secret_file: Path | None) -> Etcd | None:
+    """Returns the etcd that the arguments name, if any."""
+    endpoints, name, tls = (flag_value(train_arguments, flag) for flag in ("--etcd", "--etcd-name", "--etcd-tls"))
+    if not endpoints:
+        return None
+    return Etcd.of_flags(endpoints, name or default_etcd_name(run_dir), Path(tls) if tls else None, secret_file)
 
 
 def storage_choices(train_arguments: Sequence[str]) -> dict[str, int]:
@@ -207,36 +216,6 @@ def storage_choices(train_arguments: Sequence[str]) -> dict[str, int]:
 def coordinators_for(train_arguments: Sequence[str]) -> int:
     """Returns how many machines run `meshcut train`. A run goes back to an earlier commit without a standby."""
     return COORDINATORS if flag_value(train_arguments, "--from-step") is None else 1
-
-
-def with_own_domain(flags: Sequence[str]) -> list[str]:
-    """Returns the flags with the value of --failure-domain, such as `$(cat /etc/rack)`, expanded on this machine."""
-    expanded = list(flags)
-    if "--failure-domain" in flags:
-        at = flags.index("--failure-domain") + 1
-        shell = ["sh", "-c", f'printf %s "{flags[at]}"']
-        expanded[at] = subprocess.run(shell, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True).stdout
-    return expanded
-
-
-def find_result(output: IO[bytes]) -> str:
-    """Finds the JSON in the output of `meshcut train`. The job's own code may print anything before it or after it."""
-    file = output.fileno()  # Its offset is the command's too, so it must not be moved.
-    size = os.fstat(file).st_size
-    tail = os.pread(file, min(size, _TAIL_BYTES), max(size - _TAIL_BYTES, 0)).decode(errors="replace")
-    for line in reversed(re.findall(r'\{"fits": .*\}$', tail, re.MULTILINE)):
-        with contextlib.suppress(ValueError, TypeError):
-            TrainResult(**json.loads(line))
-            return str(line)
-    return ""
-
-
-def secret_in_memory(key: bytes) -> str:
-    """Returns the path of a secret file that is on no disk, and vanishes with this process."""
-    file = memory_file("secret")
-    os.fchmod(file, 0o600)
-    os.write(file, key)
-    return f"/proc/{os.readlink('/proc/self')}/fd/{file}"
 
 
 def is_listening(address: str) -> bool:

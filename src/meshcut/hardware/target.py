@@ -76,10 +76,10 @@ class WorkCosts:
     float8_flop: float = 0.5
     """It counts only on a GPU that has float8 units. Other devices widen the operands, and pay for a whole flop."""
     attention: float = 1.5
-    cudnn_attention: float = 1.7
-    """Its deterministic kernel once ran at 353 TFLOP/s, on a GPU whose matmuls count as 600 (journal/first-gpu.md)."""
-    exact_attention: float = 2.05
-    """An estimate: 11 matmuls for the 7 that are counted, at the 459 TFLOP/s of cuDNN's fastest kernel on that GPU."""
+    cudnn_attention: float = 1.53
+    """Its deterministic kernel ran at 392 TFLOP/s, on a GPU whose matmuls count as 600 (journal/gpu-attention.md)."""
+    exact_attention: float = 1.66
+    """It ran at 361 TFLOP/s in the same measurement."""
 
     def __post_init__(self) -> None:
         if not all(cost > 0 for cost in astuple(self)):
@@ -219,7 +219,7 @@ class Target:
     accelerator: Accelerator | None = None
     """The kind of device, or None for CPUs. hardware.py has the ones that `--target` names."""
     attention: str = "auto"
-    """The user's choice among a GPU's kernels for attention (docs/attention.md)."""
+    """The user's choice among a GPU's kernels for attention (docs/accelerators.md)."""
     failed_kernels: tuple[str, ...] = ()
     """The kernels that have failed their trial on the real GPUs (backends/accelerator/kernels/trials.py)."""
 

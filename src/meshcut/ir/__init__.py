@@ -6,22 +6,3 @@ Start with graph.py, and then control_flow.py.
 from meshcut.ir.annotate import Spec, constrain
 from meshcut.ir.control_flow import Barrier, Cond, Constrain, Identity, Loop, ReshardPoint, Scan, While
 from meshcut.ir.graph import ArrayType, Op, Phase, Region, Source, Value
-
-__all__ = [
-    "ArrayType",
-    "Barrier",
-    "Cond",
-    "Constrain",
-    "Identity",
-    "Loop",
-    "Op",
-    "Phase",
-    "Region",
-    "ReshardPoint",
-    "Scan",
-    "Source",
-    "Spec",
-    "Value",
-    "While",
-    "constrain",
-]

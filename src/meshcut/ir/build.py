@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -64,6 +65,7 @@ class ScanBuilder:
     carries: list[Carry] = field(default_factory=list)
     inputs: list[Input] = field(default_factory=list)
     outputs: list[Output] = field(default_factory=list)
+    due_fraction: Fraction | int = 1
 
     def const(self, outer: Value, param: Value | None = None) -> Value:
         """Returns the parameter by which every trip reads `outer`."""
@@ -87,8 +89,8 @@ class ScanBuilder:
 
     def build(self) -> Scan:
         scan = Scan([], [], regions=(Region([], self.ops, []),), num_consts=0, num_carry=0, length=self.length)
-        scan.source, scan.reverse = self.source, self.reverse
         scan.rewire(consts=self.consts, carries=self.carries, inputs=self.inputs, outputs=self.outputs)
+        scan.source, scan.reverse, scan.due_fraction = self.source, self.reverse, self.due_fraction
         return scan
 
 

@@ -14,6 +14,7 @@ Use `Scan.consts`, `carries`, `inputs` and `outputs` to read a scan by group, an
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from fractions import Fraction
 from typing import Any, NamedTuple, TypeVar
 
 from meshcut.ir.annotate import Spec
@@ -89,6 +90,11 @@ class Scan(Loop):
     length: int
     reverse: bool = False
     """Whether the trips go from the last row to the first."""
+    due_fraction: Fraction | int = 1
+    """The part of its trips that are due, over all its runs. If it is below 1, the last stacked input says which.
+
+    The others come last, and change no carry, so they need not be made. Such a scan has no stacked outputs.
+    """
 
     @property
     def trips(self) -> int:
@@ -96,7 +102,8 @@ class Scan(Loop):
 
     @property
     def attributes(self) -> dict[str, Any]:
-        return {name: getattr(self, name) for name in ("length", "reverse", "num_consts", "num_carry")}
+        due = {"due_fraction": str(self.due_fraction)} if self.due_fraction != 1 else {}
+        return {name: getattr(self, name) for name in ("length", "reverse", "num_consts", "num_carry")} | due
 
     @property
     def consts(self) -> list[Const]:
@@ -132,6 +139,8 @@ class Scan(Loop):
         carries = self.carries if carries is None else carries
         inputs = self.inputs if inputs is None else inputs
         outputs = self.outputs if outputs is None else outputs
+        if outputs or [row for _, row in inputs[-1:]] != self.body.params[-1:]:
+            self.due_fraction = 1  # Making every trip is always right.
         entering = [*consts, *((carry.initial, carry.param) for carry in carries), *inputs]
         leaving = [*((carry.update, carry.final) for carry in carries), *outputs]
         self.num_consts, self.num_carry = len(consts), len(carries)
@@ -214,6 +223,11 @@ class ReshardPoint(Identity):
     """A place where the planner may reshard one value once for several users. See passes/reshard_points.py."""
 
     name: str = field(default="reshard_point", init=False)
+
+
+def due_fraction_of(op: Op) -> Fraction | int:
+    """Returns the part of `trips_of(op)` that is really made."""
+    return op.due_fraction if isinstance(op, Scan) else 1
 
 
 def trips_of(op: Op) -> int:

@@ -202,6 +202,8 @@ class Op:
     """The settings of JAX that the user changed around this operation alone. Its code is traced under them."""
     origin: Hashable = None
     """What this has in common with its copies, while a pass runs. See passes/floats/decisions.py."""
+    known: tuple[list[Any], Hashable] | None = field(default=None, repr=False)
+    """The parts from which `operation_key` last described this operation, and that key."""
 
     @property
     def phase(self) -> Phase:
@@ -216,7 +218,7 @@ class Op:
         """Returns a copy that reads the renamed operands and defines new values, which it adds to `renaming`."""
         operands, results = renamed(self.operands, renaming), _redefined(self.results, renaming)
         if type(self) is Op:  # Nearly all are, and `replace` would take twice as long.
-            unchanged = (self.source, self.primitive, (), self.context, self.origin)
+            unchanged = (self.source, self.primitive, (), self.context, self.origin, self.known)
             return type(self)(self.name, operands, results, dict(self.params), *unchanged)
         regions = tuple(region.copy() for region in self.regions)
         return replace(self, operands=operands, results=results, regions=regions, params=dict(self.params))
@@ -268,10 +270,15 @@ class Region:
             users.setdefault(result, []).append(None)
         return users
 
+    def used(self) -> set[Value]:
+        """Returns the values that the region's own operations read, and its results."""
+        return set(self.results).union(*[op.operands for op in self.ops])
+
     def substitute(self, renaming: Renaming) -> None:
         """Replaces every use of the given values in this region."""
+        is_untouched = renaming.keys().isdisjoint
         for op in self.ops:
-            op.operands = renamed(op.operands, renaming)
+            op.operands = op.operands[:] if is_untouched(op.operands) else renamed(op.operands, renaming)
         self.results = renamed(self.results, renaming)
 
 
@@ -281,6 +288,8 @@ def renamed(values: Iterable[Value], renaming: Renaming) -> list[Value]:
 
 
 def _redefined(values: list[Value], renaming: Renaming) -> list[Value]:
-    fresh = [Value(value.type, value.name) for value in values]
-    renaming.update(zip(values, fresh, strict=True))
+    fresh = []
+    for value in values:
+        renaming[value] = new = Value(value.type, value.name)
+        fresh.append(new)
     return fresh

@@ -13,8 +13,8 @@ loop and the point that leaves it:
 """
 
 import enum
-from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Sequence
+from itertools import chain
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -79,7 +79,7 @@ class Liveness:
 
     def profile(self, size: Callable[[Any], float]) -> np.ndarray:
         """Returns the bytes in use at each point, given the size of each array."""
-        firsts, lasts = np.array(list(self.buffers.values()), int).reshape(-1, 2).T
+        firsts, lasts = np.fromiter(chain.from_iterable(self.buffers.values()), int).reshape(-1, 2).T
         return memory_profile(np.array([size(array) for array in self.buffers], float), firsts, lasts, self.points)
 
     def _visit(self, code: Any) -> dict[Any, int]:
@@ -87,21 +87,22 @@ class Liveness:
         ops = self._dialect.operations(code)
         for op in ops:
             first = self._now = self._now + 1
-            inside = [(inner, self._now, self._visit(inner)) for inner in self._dialect.nested(op)]
+            nested = self._dialect.nested(op)
+            inside = [(inner, self._now, self._visit(inner)) for inner in nested] if nested else ()
             self._now += bool(inside)
             self.operations[op] = LiveRange(first, self._now)
             for inner, start, needed in inside:
                 self._place_params(op, inner.params, start, needed)
         needed = dict.fromkeys(code.results, self._now)
-        users: dict[Any, list[Any]] = defaultdict(list, {result: [None] for result in code.results})
-        params = set(code.params)
+        params, read_from_memory = set(code.params), set(code.results)
         for op in reversed(ops):
-            if self._dialect.storage(op) is Storage.OPERAND:
+            storage = self._dialect.storage(op)
+            if storage is Storage.OPERAND:
                 self._place_passed_through(op, params, needed)
             else:
-                self._place_results(op, users, needed)
-            for operand in op.operands:
-                users[operand].append(op)
+                self._place_results(op, storage is Storage.FUSIBLE and _is_fused(op, read_from_memory), needed)
+            if storage is not Storage.FUSIBLE:
+                read_from_memory.update(op.operands)
         return needed
 
     def _place_params(self, op: Any, params: Sequence[Any], start: int, needed: dict[Any, int]) -> None:
@@ -119,27 +120,24 @@ class Liveness:
             (self.aliases if is_shared else self.buffers)[result] = LiveRange(first, needed.get(result, last))
             needed.setdefault(operand, first - 1)
 
-    def _place_results(self, op: Any, users: dict[Any, list[Any]], needed: dict[Any, int]) -> None:
+    def _place_results(self, op: Any, is_fused: bool, needed: dict[Any, int]) -> None:
         first, last = self.operations[op]
-        if self._is_fused(op, users):
+        if is_fused:
             last = needed.get(op.results[0], last)  # The operands are read when the users run.
-        else:
-            self.buffers.update((result, LiveRange(first, needed.get(result, last))) for result in op.results)
+        for result in () if is_fused else op.results:
+            self.buffers[result] = LiveRange(first, needed.get(result, last))
         loop = self._dialect.loop(op)
         carried = set(loop.split_operands(range(len(op.operands)))[1]) if loop else ()
         for position, operand in enumerate(op.operands):
             needed[operand] = max(needed.get(operand, 0), first - 1 if position in carried else last)
 
-    def _is_fused(self, op: Any, users: dict[Any, list[Any]]) -> bool:
-        """XLA fuses a cheap operation that is no reduction into its users, if they are all cheap too."""
-        if not self._are_fusible([op]) or len(op.results) != 1:
-            return False
-        (result,) = op.results
-        is_reduction = any(operand.type.size > result.type.size for operand in op.operands)
-        return not is_reduction and self._are_fusible(users[result])
 
-    def _are_fusible(self, ops: Iterable[Any]) -> bool:
-        return all(op is not None and self._dialect.storage(op) is Storage.FUSIBLE for op in ops)
+def _is_fused(op: Any, read_from_memory: set[Any]) -> bool:
+    """XLA fuses a cheap operation that is no reduction into its users, if they are all cheap too."""
+    if len(op.results) != 1 or op.results[0] in read_from_memory:
+        return False
+    made = op.results[0].type
+    return all(operand.type.shape == made.shape or operand.type.size <= made.size for operand in op.operands)
 
 
 def memory_profile(sizes: np.ndarray, firsts: np.ndarray, lasts: np.ndarray, points: int) -> np.ndarray:

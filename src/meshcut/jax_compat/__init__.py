@@ -1,9 +1,8 @@
 """Hides the differences between the supported releases of JAX. Nothing else imports JAX's private modules.
 
-So supporting a new release means checking one package. docs/jax-versions.md has the steps.
+So supporting a new release means checking one package. CONTRIBUTING.md has the steps.
 """
 
-# ruff: noqa: F401
 import jax
 
 from meshcut.errors import MeshcutError
@@ -57,6 +56,7 @@ try:
         with_more_tables,
         written_refs,
     )
+    from meshcut.jax_compat.passes import HloModule, add_pass_after_scheduling
     from meshcut.jax_compat.primitives import (
         COMPOSITE_BODY,
         NEEDED_UNDER_A_MESH,
@@ -86,6 +86,7 @@ try:
         NEEDS_CUDNN_TO_COMPILE,
         NEWEST_TESTED,
         OLDEST_TESTED,
+        PASSES_LOSE_ALIASES,
         SORTS_IN_PLACE,
         STORES_SLICES_OF_CONSTANTS,
         XLA_LIBRARY,
@@ -105,5 +106,5 @@ try:
 except ImportError as error:
     raise MeshcutError(
         f"Meshcut does not work with JAX {jax.__version__}: {error}.\n"
-        "Install a release that it supports (docs/jax-versions.md), or upgrade Meshcut."
+        "Install a release that it supports (docs/jax.md), or upgrade Meshcut."
     ) from None

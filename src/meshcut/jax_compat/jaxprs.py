@@ -1,6 +1,7 @@
 """Traces functions, and reads and rewrites their jaxprs."""
 
 import itertools
+import operator
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -19,6 +20,8 @@ from jax._src.state.discharge import discharge_state
 from jax.extend.core import ClosedJaxpr, Jaxpr, JaxprEqn, Literal, Var
 from jax.sharding import AbstractMesh, AxisType
 
+from meshcut.support.contexts import setting
+
 INFERRED_SHARDINGS = ("sharding", "out_sharding")
 """The parameters in which primitives record the sharding of their whole result."""
 DeviceArray, KeyDtype = array.ArrayImpl | prng.PRNGKeyArray, prng.KeyTy
@@ -35,7 +38,8 @@ def global_name(value: Any) -> str | None:
     if (name := getattr(value, "__qualname__", None)) is not None:
         return name if getattr(home, name, None) is value else None
     packages = ("jax._src.", "jax.experimental.", "meshcut.")
-    modules = [module for name, module in list(sys.modules.items()) if module and name.startswith(packages)]
+    modules = [module for name, module in list(sys.modules.items()) if name.startswith(packages) and module]
+    modules = [each for each in modules if any(map(partial(operator.is_, value), list(vars(each).values())))]
     return min((name for module in modules for name, each in vars(module).items() if each is value), default=None)
 
 
@@ -54,11 +58,8 @@ def explicit_axes_hidden() -> Iterator[None]:
     A function that closes over such an array could otherwise be traced only under that very mesh.
     """
     _wrap_array_types()
-    token = _hides_explicit_axes.set(True)
-    try:
+    with setting(_hides_explicit_axes, True):
         yield
-    finally:
-        _hides_explicit_axes.reset(token)
 
 
 @cache

@@ -54,5 +54,8 @@ STORES_SLICES_OF_CONSTANTS = jax.__version_info__ >= (0, 11, 1)
 NEEDS_CUDNN_TO_COMPILE = jax.__version_info__ >= (0, 12)
 """Whether XLA refuses a call of cuDNN's attention if it has neither a GPU nor that library."""
 
+PASSES_LOSE_ALIASES = jax.__version_info__ < (0, 11, 2)
+"""Whether XLA forgets which results overwrite which arguments, when a pass of ours returns a module."""
+
 KEEPS_NANS = {"xla_cpu_experimental_ynn_fusion_type": ""}
 """Compiler options that switch off YNNPACK, whose `max` and `min` of 4,096 or more elements ignore NaNs."""

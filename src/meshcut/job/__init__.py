@@ -1,6 +1,7 @@
 """A job is the user's model, data and step. This package defines it and loads it, and needs none of the compiler.
 
 definition.py         defines a job, and the names of its leaves
+frontend.py           defines the hooks that a front end adds to a job
 load.py               runs a job file, and calls its `build`; in_caller.py imports it into the user's own process
 top_seeds.py          has the seeds at the top of such a file hold for each `open`
 guarded_imports.py    keeps a stranger's modules from the job, and guarded_reads.py a stranger's files
@@ -11,7 +12,7 @@ hashing.py            hashes batches, and hashes.py defines what a commit record
 first_batches.py      finds ragged rows and changing shapes before anything is compiled
 going_on.py           works out the cursor with which a command goes on from a commit
 data_sample.py        shows whether two processes have built the same job
-audit.py              divides the earlier batches among machines at a resume, and judges what they find
+recheck.py              divides the earlier batches among machines at a resume, and judges what they find
 saved_leaves.py       tells a front end the leaves of the state that it goes on from
 target_devices.py     shows the job's code the target's devices in place of this machine's
 user_code.py          finds the user's line behind an exception

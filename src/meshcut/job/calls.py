@@ -24,6 +24,8 @@ class Arguments(NamedTuple):
     translate: Callable[[Callable[..., Any]], Translated]
     readings: Callable[[Callable[..., Any]], Hashable] | None
     """Describes what a function does at present. With None, it is traced to find that out."""
+    go_on: Callable[[Callable[..., Any], Any], Any] = lambda _, result: result
+    """Takes a function and its restored results. Returns the caller's result, or the `Arguments` of a further call."""
 
 
 class Dialect(Protocol):

@@ -19,7 +19,6 @@ import logging
 import multiprocessing
 import os
 import pickle
-import select
 import signal
 import subprocess
 import sys
@@ -34,6 +33,7 @@ from typing import Any, TypeVar
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.jax_settings import JaxSettings, callers_settings, current_jax_settings, set_jax_settings
 from meshcut.system.descriptors import process_handle
+from meshcut.system.processes import wait_readable
 from meshcut.system.stop_signals import STOP_SIGNALS, signals_to_take
 
 T = TypeVar("T")
@@ -348,7 +348,5 @@ def _known_base(kind: type) -> type:
 
 def _die_with(handle: int) -> None:
     """The kernel's own signal for this would come when the thread that started the child ends."""
-    poller = select.poll()
-    poller.register(handle)
-    poller.poll()
+    wait_readable([handle])
     os.kill(os.getpid(), signal.SIGKILL)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field, fields, replace
 from numbers import Integral, Real
-from typing import Any, Protocol
+from typing import Any
 
 import jax
 from jax.sharding import PartitionSpec
@@ -14,9 +14,8 @@ from meshcut.data.for_jax import as_batch_function
 from meshcut.data.placing import for_shapes
 from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput
-from meshcut.job.calls import Dialect
 from meshcut.job.evaluation import Evaluation
-from meshcut.job.model_folder import ModelFolder
+from meshcut.job.frontend import Frontend
 from meshcut.job.user_code import user_code
 from meshcut.job.weights import Sources
 from meshcut.metrics.media import Decode
@@ -26,25 +25,6 @@ _RUN_OPTIONS = ("steps", "eval_every", "commit_every", "keep", "keep_every")
 
 AxisRules = Mapping[str, Any] | Sequence[tuple[str, Any]]
 """Maps each of Flax's logical axis names to a mesh axis, to several, or to None."""
-
-Read = Callable[[str, str, jax.ShapeDtypeStruct], jax.Array]
-"""Takes the path of some weights, an array's name there and the type to load it as, and returns the traced array."""
-
-Apart = Callable[[Any, Mapping[str, Callable[..., Any]]], Any]
-"""Has the loop that `Original.start` has returned answer a request. It may ask for these callbacks by name."""
-
-
-class Original(Protocol):
-    """The program from which a job was translated. It is given the calls of a run in their order."""
-
-    name: str
-    """What a report calls it."""
-
-    def run(self, function: str, state: Any, number: int, apart: Apart) -> Mapping[str, Any]:
-        """Runs a function on its batch of this number, and returns arrays by leaf name or as "metrics/NAME"."""
-
-    def start(self, ask: Callable[..., Any], is_alone: bool) -> Callable[[Any], Any]:
-        """Returns the loop that does the work of `run`. Unless it `is_alone` in its process, it must leave no trace."""
 
 
 @dataclass(frozen=True)
@@ -84,38 +64,16 @@ class Job:
     """Maps the logical axis names in Flax's partitioning metadata to mesh axes, such as `{"mlp": "model"}`."""
     init_from: Sources = ()
     """Weights that a new run starts from, as with `--init-from`. For a leaf that both name, the flag counts."""
-    init_reading: Callable[[jax.Array, Read], Any] | None = None
-    """`init` for a front end that computes the state from stored arrays. `init` must equal it when those are zeros."""
-    original: Original | None = None
-    """The program from which the job was translated, such as eager PyTorch, for `check` to compare with."""
-    model_folder: Callable[[], ModelFolder] | None = None
-    """Describes the folder that `meshcut export --huggingface` writes."""
     decode: Decode | None = None
     """Turns a list of token ids into a string, for the metrics that `meshcut.Text` marks."""
-    dialect: Dialect | None = None
-    """How a front end other than JAX takes the functions and batches that are given to `meshcut.open`'s run."""
     evaluations: Mapping[str, Evaluation] = field(default_factory=dict)
     """Evaluations over whole data sets, by name. They run whenever `evaluate` would."""
     shape_changes: Sequence[int] = ()
     """Each n from which `batch(n)` has other shapes than before. A `Feed` or a `Schedule` brings its own."""
     run_options: Mapping[str, int] = field(default_factory=dict)
     """Options of `train` that a new run takes if it is not given them. `steps` is where the job's schedule ends."""
-    for_shapes: Callable[[int], "Job"] | None = None
-    """For a front end whose `step` takes only one shape, returns the job for the shapes of `batch(n)`."""
-    prepare_batches: Callable[..., None] | None = None
-    """Does the slow work that a front end's first batch would. A loader calls it while it waits.
-
-    It may be given a check of the data, which it calls with a function of batches before that work.
-    """
-    read_data: Callable[[Callable[[], Any]], Any] | None = None
-    """Calls a function that reads the job's sources, among the settings that a front end gives to `batch`."""
-    afresh: Callable[["Job"], "Job"] | None = None
-    """Takes this job, and returns it without what a front end has recorded for an earlier command."""
-    seeds: Callable[[], Sequence[int]] | None = None
-    """Returns the seeds that the job's own code has set, such as PyTorch's. They change the key that `init` gets."""
-    confirm_step: Callable[[int], None] | None = None
-    """Raises if the step would no longer do with `batch(n)` what was compiled. Whoever feeds a step calls this once
-    the batch's rows are loaded, and before the workers get them. An audit of earlier batches does not."""
+    frontend: Frontend = field(default_factory=Frontend)
+    """What a front end other than JAX adds. It is not public."""
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "batch", as_batch_function(as_feed(self.batch)))
@@ -151,7 +109,8 @@ class Job:
             return self
         with user_code(f"calling batch({number})"), for_shapes():
             batch = self.batch(number)
-        return replace(self.for_shapes(number) if self.for_shapes else self, mesh=self.mesh, batch_shapes=batch)
+        job: Job = self.frontend.for_shapes(self, number)
+        return replace(job, mesh=self.mesh, batch_shapes=batch)
 
     def function(self, name: str) -> Callable[..., Any]:
         """Returns the function that is compiled under a name, such as "step" or "evaluate/valid"."""
@@ -160,12 +119,13 @@ class Job:
 
     def for_a_command(self) -> "Job":
         """Returns the job as its code is now, since the caller may have changed a variable or a seed."""
-        return self.afresh(self) if self.afresh else self
+        job: Job = self.frontend.afresh(self)
+        return job
 
     def first_key(self, seed: int) -> jax.Array:
         """Returns the key that `init` gets in a run with this seed."""
         key = jax.random.key(seed)
-        for own in self.seeds() if self.seeds else ():
+        for own in self.frontend.seeds():
             key = jax.random.fold_in(jax.random.fold_in(key, own >> 32), own % (1 << 32))
         return key
 

@@ -6,7 +6,6 @@ vouched for by the identity of the data: the fingerprint or the corpus of each s
 Unless the leaf says that they are the same everywhere, a second machine loads them too.
 """
 
-import operator
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypeVar
 
@@ -21,7 +20,6 @@ from meshcut.data.reading import Reading, feed_of
 from meshcut.data.sources import Source, recording_sources
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves
-from meshcut.job.audit import describe_change
 from meshcut.job.data_sample import DataSample, sample_of
 from meshcut.job.hashes import (
     ALL_CORPORA,
@@ -38,6 +36,7 @@ from meshcut.job.hashes import (
     link,
     totals_of,
 )
+from meshcut.job.recheck import describe_change
 from meshcut.job.user_code import user_code
 from meshcut.sharding.weighted_sums import weighted_sum
 
@@ -96,8 +95,7 @@ def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
 
 def corpora_of(job: Any, sources: Iterable[Source]) -> set[int]:
     """Returns the hashes of a job's corpora. They are read as a batch reads them, since a dataset may keep that."""
-    read_data = getattr(job, "read_data", None) or operator.call
-    return set(read_data(lambda: {source.hash_corpus() for source in dict.fromkeys(sources)}))
+    return set(job.frontend.read_data(lambda: {source.hash_corpus() for source in dict.fromkeys(sources)}))
 
 
 def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = None) -> Parts:
@@ -122,7 +120,7 @@ def identify(job: Any, sources: Iterable[Source], sample: DataSample | None = No
 def reading_data(job: Any, read: Callable[[], T]) -> T:
     """Calls a function that reads a job's sources, as a batch would read them."""
     with user_code("reading the corpus", remedy=""):
-        found: T = (getattr(job, "read_data", None) or operator.call)(read)
+        found: T = job.frontend.read_data(read)
         return found
 
 

@@ -19,6 +19,7 @@ from typing import Any
 
 import numpy as np
 
+from meshcut.data.seeding import seed_all
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.child import Child, Surroundings
 from meshcut.job.in_caller import imported_job
@@ -89,10 +90,9 @@ def _states_after_import(
         with user_code("importing a module of the job", remedy=""):
             for name in earlier:
                 importlib.import_module(name)
-        random.seed(seed)
-        np.random.seed(seed)
         if has_torch:
-            importlib.import_module("torch").manual_seed(seed)
+            importlib.import_module("torch")
+        seed_all(seed)
         return {name: _text_of(state) for name, state in _after_top[run_top()].states.items()}
 
 

@@ -7,6 +7,7 @@ arithmetic. The compiler chooses among them (compiler.frontier.py), and stores i
 
     attention/  replaces plain attention by one fused operation
     routing/    takes the sort over the batch out of a mixture of experts
+    row_updates/  updates only the rows of a table that were looked up
     remat/      recomputes activations in the backward pass
     tiling/     loops over tiles of large temporaries, or over microbatches
     rerolling/  turns unrolled layers back into scans
@@ -27,7 +28,8 @@ from meshcut.passes.remat.scans import RematerializeScans
 from meshcut.passes.remat.segments import RematerializeSegments
 from meshcut.passes.rerolling import MergeRowSlices, Reroll
 from meshcut.passes.reshard_points import AddReshardPoints
-from meshcut.passes.routing import RouteExperts
+from meshcut.passes.routing import RouteBiases, RouteExperts
+from meshcut.passes.row_updates import UpdateRows
 from meshcut.passes.simplify import Simplify
 from meshcut.passes.stages import PipelineStages
 from meshcut.passes.tiling.microbatches import Microbatch
@@ -49,33 +51,8 @@ Rewrite = (
     | RematerializeScans
     | RematerializeSegments
     | Reroll
+    | RouteBiases
     | RouteExperts
+    | UpdateRows
 )
 """The passes that a plan file may name."""
-
-__all__ = [
-    "AddReshardPoints",
-    "DecideOnce",
-    "DelaySlices",
-    "FuseAttention",
-    "KeepActivations",
-    "LookUpByRow",
-    "MergeRowSlices",
-    "Microbatch",
-    "MultiplyInFloat8",
-    "Pass",
-    "PassDoesNotApply",
-    "PipelineStages",
-    "RematerializeBranches",
-    "RematerializeGroups",
-    "RematerializeScans",
-    "RematerializeSegments",
-    "Reroll",
-    "Rewrite",
-    "RouteExperts",
-    "Simplify",
-    "TileTemporaries",
-    "graph_after_each",
-    "run_pass",
-    "run_passes",
-]

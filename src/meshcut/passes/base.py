@@ -15,6 +15,7 @@ from meshcut.ir import Region
 from meshcut.ir.verify import verify_graph
 from meshcut.passes.floats.conflicts import verifying_decisions
 from meshcut.passes.floats.decisions import mark_originals
+from meshcut.support.contexts import setting
 
 logger = logging.getLogger(__name__)
 
@@ -66,11 +67,8 @@ def sharing_work() -> Iterator[None]:
     The searches of one compilation make hundreds of like variants. Nothing is kept afterwards, since rules may change.
     """
     tables = _tables.get()
-    token = _tables.set({} if tables is None else tables)
-    try:
+    with setting(_tables, {} if tables is None else tables):
         yield
-    finally:
-        _tables.reset(token)
 
 
 def shared_table(name: str) -> dict[Any, Any]:
@@ -85,11 +83,8 @@ _most_operations = ContextVar[float]("most_operations", default=math.inf)
 @contextmanager
 def within_operations(most: int) -> Iterator[None]:
     """Makes each pass inside give up if its graph grows beyond a size, before anything analyses that graph."""
-    token = _most_operations.set(most)
-    try:
+    with setting(_most_operations, most):
         yield
-    finally:
-        _most_operations.reset(token)
 
 
 def refuse_if_overgrown(graph: Region) -> None:

@@ -41,7 +41,7 @@ def _remove_unused_results(op: Op, live: set[Value]) -> None:
 
 
 def _remove_unused_operands(op: Op) -> None:
-    used = {value for inner in op.regions for value in inner.users()}
+    used = {value for inner in op.regions for value in inner.used()}
     positions = range(len(op.regions[0].params))
     consts, _, inputs = op.split_operands(positions) if isinstance(op, Loop) else (positions, [], [])
     for position in reversed([*consts, *inputs]):

@@ -12,5 +12,3 @@ docs/internals/planner.md describes the whole with examples.
 from meshcut.planner.problem import Boundary, Constraint, Problem
 from meshcut.planner.reshard import reshard_path
 from meshcut.planner.sharded_graph import ShardedGraph
-
-__all__ = ["Boundary", "Constraint", "Problem", "ShardedGraph", "reshard_path"]

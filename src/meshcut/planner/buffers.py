@@ -4,14 +4,19 @@ Live ranges do not depend on shardings, so they are found once. The solver then 
 of the blocks that it chooses.
 """
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from typing import TypeVar
+from weakref import WeakKeyDictionary
 
 from meshcut.hardware.target import Target
 from meshcut.ir import Identity, Loop, Op, Region, ReshardPoint, Scan, Value
 from meshcut.ir.control_flow import Carry
 from meshcut.ir.liveness import NEVER, Liveness, LiveRange, Storage
+from meshcut.planner.exposure import prefetched_values
 from meshcut.planner.problem import Node, Problem
 from meshcut.rules.ops.elementwise import MATERIALIZE
+
+T = TypeVar("T")
 
 FUSED_FRACTION = 0.25
 """The cost on a CPU of touching an array that never reaches memory, as a fraction of the cost of one that does."""
@@ -45,6 +50,12 @@ class GraphDialect:
         return Storage.OPERAND if isinstance(op, Identity) else Storage.OWN
 
 
+def _once_for_each_problem(function: Callable[[Problem], T]) -> Callable[[Problem], T]:
+    known = WeakKeyDictionary[Problem, T]()
+    return lambda problem: known[problem] if problem in known else known.setdefault(problem, function(problem))
+
+
+@_once_for_each_problem
 def liveness_of(problem: Problem) -> Liveness:
     """Returns the live ranges of the problem's values."""
     dialect = GraphDialect(op for op in _light_operations(problem) if op.name != MATERIALIZE)
@@ -60,6 +71,7 @@ def _light_operations(problem: Problem) -> list[Op]:
     return [node.op for node in problem.nodes if node.op and not node.rule.is_heavy]
 
 
+@_once_for_each_problem
 def _stored_by_timeline(problem: Problem) -> set[Value]:
     """Returns the values that the timeline takes to reach memory. It sees no reshard point that reshards nothing."""
     points = [op for op in problem.graph.walk() if isinstance(op, ReshardPoint)]
@@ -86,8 +98,11 @@ def _updates_in_place(scan: Scan, carry: Carry, in_place: set[Op]) -> list[Value
     return path[:-1] if is_updated and path[-1] is carry.param else []
 
 
-def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:
-    """Returns, for each edge, how long a resharded copy of its value would live."""
+def copy_ranges(problem: Problem, liveness: Liveness, target: Target) -> list[tuple[int, LiveRange]]:
+    """Returns each copy that a reshard would make, as the number of its edge and how long it would live.
+
+    A loop that prefetches has two for an edge: the one that this trip has been handed, and the next trip's.
+    """
 
     def while_needed_by(node: Node) -> LiveRange:
         if node.op:
@@ -95,7 +110,23 @@ def copy_ranges(problem: Problem, liveness: Liveness) -> list[LiveRange]:
         defined = node.values[node.num_operands :]
         return next((liveness.aliases[value] for value in defined if value in liveness.aliases), NEVER)
 
-    return [while_needed_by(problem.nodes[edge.consumer]) for edge in problem.edges]
+    prefetching, copies = prefetched_values(problem, target), []
+    for number, edge in enumerate(problem.edges):
+        consumer = problem.nodes[edge.consumer]
+        live = while_needed_by(consumer)
+        if scan := prefetching.get(consumer.values[edge.consumer_port]):
+            copies.append((number, liveness.operations[scan]))
+            live = live if live == NEVER else live._replace(first=liveness.operations[scan].first)
+        copies.append((number, live))
+    return copies
+
+
+def scratch_ranges(problem: Problem, liveness: Liveness, target: Target) -> list[tuple[int, int, LiveRange]]:
+    """Returns each block that an operation holds only while it runs, as a node, a port of that size, and a range."""
+    nodes = enumerate(problem.nodes if target.accelerator else ())
+    return [
+        (index, port, liveness.operations[node.op]) for index, node in nodes if node.op for port in node.rule.scratch
+    ]
 
 
 def touches(problem: Problem, liveness: Liveness, target: Target) -> Iterator[tuple[int, int, float]]:

@@ -24,6 +24,8 @@ from meshcut.ir import Identity, Loop, Op, Region, Scan, Value
 from meshcut.planner.problem import Problem
 from meshcut.sharding import Mesh
 
+FEWEST_TRIPS = 3
+"""A shorter scan does not run its reshards a trip apart."""
 STRAGGLING = 6
 """How many times its own time a collective inside a stage's layers was measured to cost, on CPUs (journal/stages.md).
 
@@ -70,7 +72,7 @@ def exposed_fractions(problem: Problem, target: Target) -> list[float]:
     if target.exposed_fraction == 1:
         in_layers, factor = values_beside(problem.graph, "unless_idle"), straggling(target, problem.mesh)
         return [factor if value in in_layers else 1.0 for value in values]
-    work_s = {node.op: node.trips * target.seconds(node.rule.work) for node in problem.nodes if node.op}
+    work_s = _work_s(problem, target)
     hidden = _hidden_in(problem.graph, None, work_s)
     for op in problem.graph.walk():
         for region in op.regions:
@@ -87,7 +89,7 @@ def exposures(problem: Problem, target: Target) -> list[Exposure]:
     """Returns, for each of the problem's edges, what bucketing and overlap (spmd/) can be expected to do for it."""
     found: dict[Value, Exposure] = {}
     if is_overlapped_by_meshcut(problem, target):
-        work_s = {node.op: node.trips * target.seconds(node.rule.work) for node in problem.nodes if node.op}
+        work_s = _work_s(problem, target)
         nested = [(region, op) for op in problem.graph.walk() for region in op.regions]
         for region, parent in [(problem.graph, None), *nested]:
             if parent is None or any(map(work_s.get, region.walk())):
@@ -97,6 +99,20 @@ def exposures(problem: Problem, target: Target) -> list[Exposure]:
                 found |= dict.fromkeys(free & _stacks_in(region), Exposure.STREAMED)
     values = (problem.nodes[edge.producer].values[edge.producer_port] for edge in problem.edges)
     return [found.get(value, Exposure.FULL) for value in values]
+
+
+def prefetched_values(problem: Problem, target: Target) -> dict[Value, Scan]:
+    """Returns the values whose reshards a GPU runs one trip early (spmd/overlap/loop_pipelining.py), by their scan."""
+    found: dict[Value, Scan] = {}
+    work_s = _work_s(problem, target) if target.platform == "cuda" else {}
+    for scan in (op for op in problem.graph.walk() if work_s and isinstance(op, Scan) and op.length >= FEWEST_TRIPS):
+        found |= dict.fromkeys(_hidden_in(scan.body, scan, work_s) - _after_work(scan.body, scan, work_s), scan)
+    return found
+
+
+def _work_s(problem: Problem, target: Target) -> dict[Op, float]:
+    heavy = (node for node in problem.nodes if node.rule.is_heavy)
+    return {node.op: node.trips * target.seconds(node.rule.work) for node in heavy if node.op}
 
 
 def values_beside(graph: Region, name: str) -> set[Value]:
@@ -116,17 +132,21 @@ def _hidden_in(region: Region, parent: Op | None, work_s: Mapping[Op, float]) ->
 
 def _off_the_path(region: Region, parent: Op | None, work_s: Mapping[Op, float]) -> set[Value]:
     """Returns the region's own values that are not on a path from one piece of arithmetic, or one trip, to the next."""
-    late, urgent = set(), set()
-    if isinstance(parent, Loop) and region is parent.body:
-        late.update(parent.split_operands(region.params)[1])
-        urgent.update(parent.split_results(region.results)[0])
-    for op in region.ops:
-        if work_s.get(op) or op.regions or not late.isdisjoint(op.operands):
-            late.update(op.results)
+    urgent = set(parent.split_results(region.results)[0] if isinstance(parent, Loop) and region is parent.body else ())
     for op in reversed(region.ops):
         if work_s.get(op) or op.regions or not urgent.isdisjoint(op.results):
             urgent.update(op.operands)
-    return {*region.params, *(result for op in region.ops for result in op.results)} - (late & urgent)
+    urgent &= _after_work(region, parent, work_s)
+    return {*region.params, *(result for op in region.ops for result in op.results)} - urgent
+
+
+def _after_work(region: Region, parent: Op | None, work_s: Mapping[Op, float]) -> set[Value]:
+    """Returns the region's own values that need a carry, or some of the region's arithmetic."""
+    late = set(parent.split_operands(region.params)[1] if isinstance(parent, Loop) and region is parent.body else ())
+    for op in region.ops:
+        if work_s.get(op) or op.regions or not late.isdisjoint(op.operands):
+            late.update(op.results)
+    return late
 
 
 def _stacks_in(region: Region) -> set[Value]:

@@ -30,5 +30,6 @@ def group_charge(problem: Problem, target: Target) -> GroupCharge:
     for sub_axis in mesh.sub_axes:
         kind = sub_axis.axis, sub_axis in inside, sub_axis in problem.stage_sub_axes
         units[kind] = (*units.get(kind, ()), sub_axis)
-    work_s = math.fsum(node.trips * target.seconds(node.rule.work) for node in problem.nodes) / mesh.size
+    heavy = (node for node in problem.nodes if node.rule.is_heavy)
+    work_s = math.fsum(node.trips * target.seconds(node.rule.work) for node in heavy) / mesh.size
     return GroupCharge([numbered(unit, mesh) for unit in units.values()], CHARGE_FRACTION * work_s)

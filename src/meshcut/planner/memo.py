@@ -41,7 +41,7 @@ def _describe_rule(rule: Rule, mesh: Mesh) -> str:
         )
         for factor in rule.factors
     ]
-    touched = (sorted(rule.touched.items()), rule.is_in_place, rule.travelling_operands)
+    touched = (sorted(rule.touched.items()), rule.scratch, rule.is_in_place, rule.travelling_operands)
     return fingerprint(factors, rule.ports, rule.compound_dims, rule.work, touched).digest
 
 

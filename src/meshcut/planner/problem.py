@@ -18,6 +18,7 @@ from typing import NamedTuple
 
 from meshcut.hardware.target import Target
 from meshcut.ir import Cond, Constrain, Identity, Loop, Op, Region, Source, Value, While
+from meshcut.ir.control_flow import due_fraction_of
 from meshcut.ir.fingerprint import signature
 from meshcut.planner.sharded_graph import ShardedGraph
 from meshcut.rules import Rule, Strategy, fallback_rule, parallel, rule_for
@@ -220,7 +221,7 @@ class Problem:
         for stack, rows in inputs:
             self._same_sharding([stack], rows, loop.source)
         for region in loop.regions:
-            self._add_region(region, trips * loop.trips)
+            self._add_region(region, round(trips * loop.trips * due_fraction_of(loop)))
         producers = loop.body.producers()
         for row, stack in outputs:
             self._same_sharding([row], [stack], producers.get(row, loop).source, may_be_partial=True)

@@ -1,4 +1,4 @@
-"""Keeps edits of a job's project from reaching its run. docs/project.md says what a user can rely on.
+"""Keeps edits of a job's project from reaching its run. docs/resuming.md says what a user can rely on.
 
 The job runs in place, and sees the real file system. The command copies the project once, into an archive that travels
 with the program. A file of that copy is either given to the job with the copy's text, or refused if it has changed.

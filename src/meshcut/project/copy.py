@@ -8,6 +8,7 @@ have made: one from before its start, or to Python source while it runs no other
 import contextlib
 import fnmatch
 import os
+from collections.abc import Collection
 from pathlib import Path
 from typing import NoReturn
 
@@ -42,6 +43,8 @@ class Copy:
         """Where refusals are noted. A Python that the job has started uses the job's, which may ignore its failure."""
         self.before_programs: dict[str, Stamp] = {}
         """Each file's stamp before the programs that the job is running."""
+        self.read_unchanged: set[str] = set()
+        """The files that Python has opened on the disk during this call of the job's, while they were as copied."""
         self._written: set[str] = set()
         self._served: set[str] = set()
         self._unchanged: dict[str, Stamp] = {}
@@ -136,6 +139,22 @@ class Copy:
                 f"{path} has changed since the run's project was copied, or differs on this machine. {reader}.\n"
                 f"Put the earlier text back, or start the run again. {IF_IT_IS_DATA}"
             )
+
+    def note_read(self, path: str) -> None:
+        """Takes a real path that Python is about to read from the disk. It raises BadInput if that has changed."""
+        self.refuse_if_changed(path)
+        self.read_unchanged.add(path)
+
+    def refuse_if_relinked(self, read: Collection[str]) -> None:
+        """Raises BadInput if a real path that was read is what a link now leads to, in place of a copied file."""
+        for link, target in self._links.items() if read else ():
+            now = os.path.realpath(link)
+            replaced = (target + path[len(now) :] for path in read if now != target and is_within(path, now))
+            if any(map(self.holds, replaced)):
+                self.refuse(
+                    f"{link} led to {target} when the run's project was copied, and the job now reads {now}.\n"
+                    f"Put the link back, or start the run again. {IF_IT_IS_DATA}"
+                )
 
     def refuse(self, message: str, kind: type[BadInput] = BadInput) -> NoReturn:
         """Raises a refusal, and keeps it."""

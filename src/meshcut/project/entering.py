@@ -33,6 +33,7 @@ class Presence:
     def __init__(self, copy: Copy, at_the_end: contextlib.ExitStack) -> None:
         self._at_the_end = at_the_end
         self.copy, self.opening, self._watch = copy, Opening(copy, lambda: self.is_inside), Watch(copy)
+        at_the_end.callback(self._watch.close)
         self.opening.listeners.append(self._on_event)
         self._lock, self._depth, self._calls = threading.RLock(), 0, 0
         self._jobs_directory = copy.home
@@ -63,10 +64,10 @@ class Presence:
     def call(self) -> Iterator[None]:
         """Runs a block of the job's code. A refusal takes the place of whatever the block has made of it."""
         with self._lock:
+            if not self._calls:
+                self._watch.begin_call(self.is_inside, building.is_set())
             self.go_in()
             self._calls += 1
-            if self._calls == 1 and building.is_set():
-                self._watch.for_compiled_code()
         try:
             yield
         finally:
@@ -77,7 +78,7 @@ class Presence:
                     self._watch.check()
                 finally:
                     if not self._calls:
-                        self._watch.close()
+                        self._watch.end_call()
             self.copy.raise_refusal()
 
     def share(self) -> None:

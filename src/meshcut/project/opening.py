@@ -80,7 +80,7 @@ class Opening:
         if event == "open" and arguments[2] & os.O_NONBLOCK:  # This is Meshcut's own look.
             return
         if event == "open" and not arguments[2] & WRITING:
-            self._copy.refuse_if_changed(self.real_path(arguments[0]))
+            self._note_read(arguments[0])
         elif event in ("open", "os.truncate"):
             self._note_write(arguments[0])
         elif event == "os.remove":
@@ -93,6 +93,11 @@ class Opening:
     def _tell(self, event: str, arguments: tuple[Any, ...]) -> None:
         for listener in self.listeners if self._is_jobs_turn() else ():
             listener(event, arguments)
+
+    def _note_read(self, name: Any) -> None:
+        if path := self.real_path(name):
+            self._copy.note_read(path)
+            self._copy.refuse_if_relinked({os.path.realpath(os.fsdecode(name))} - {path})
 
     def _note_write(self, name: Any, folder: int = -1, is_moved: bool = False) -> None:
         if self._is_jobs_turn() and not isinstance(name, int):

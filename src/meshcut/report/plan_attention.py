@@ -16,7 +16,7 @@ from meshcut.support.units import describe_bytes
 
 PASSES_OVER_SCORES = 12
 """About how often plain attention and its gradient read or write an array of all the scores."""
-_KERNELS = {"cudnn": "cuDNN's kernel", "exact": "the exact kernel", "loop": "the loop"}
+_KERNELS = {"cudnn": "cuDNN's kernel", "flash": "the flash kernel", "exact": "the exact kernel", "loop": "the loop"}
 
 
 def attention_warnings(plan: PlannedFunction) -> list[str]:
@@ -48,7 +48,7 @@ def attention_kernels(plan: PlannedFunction) -> list[str]:
     lines = []
     for source, case in _cases_on_gpus(plan):
         kernel = case.kernel(plan.target)
-        reason = f", and not {_passed_over(case, plan.target)}" if kernel == "exact" else ""
+        reason = f", and not {_passed_over(case, plan.target)}" if kernel in ("flash", "exact") else ""
         lines.append(f"{source} runs {_KERNELS[kernel]}{reason}")
     return list(dict.fromkeys(lines))
 
@@ -63,7 +63,8 @@ def _cases_on_gpus(plan: PlannedFunction) -> Iterator[tuple[Source, Case]]:
 
 
 def _passed_over(case: Case, target: Target) -> str:
-    faster = list(_KERNELS)[: list(_KERNELS).index(case.kernel(target))]
+    """Says why cuDNN's kernel does not run, and for the loop also why the exact one does not."""
+    faster = ["cudnn", "exact"] if case.kernel(target) == "loop" else ["cudnn"]
     return ", nor ".join(f"{_KERNELS[kernel]}, because {case.obstacle(kernel, target)}" for kernel in faster)
 
 

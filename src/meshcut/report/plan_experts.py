@@ -13,7 +13,7 @@ def expert_warnings(plan: PlannedFunction) -> list[str]:
         reasons = still_sorted(plan.function.graph) if plan.may_rewrite else {}
     sorts = [
         f"The sort at {source} sends every token across the mesh, and rules out microbatches. It has to stay, because "
-        f"{reason} (docs/experts.md)."
+        f"{reason} (docs/planning.md)."
         for source, reason in reasons.items()
     ]
     return sorts + _wide_experts(plan)
@@ -26,6 +26,6 @@ def _wide_experts(plan: PlannedFunction) -> list[str]:
     wide = [op.source for op, width in widths if op.name == "ragged_dot_general" and width > 2]
     return [
         f"The experts at {source} multiply in float32, although other matmuls have 16 bits. They travel at twice the "
-        "size and get no grouped kernel. Cast their weights to bfloat16 in the step (docs/experts.md#on-gpus)."
+        "size and get no grouped kernel. Cast their weights to bfloat16 in the step (docs/accelerators.md#kernels)."
         for source in wide[:is_mixed]
     ]

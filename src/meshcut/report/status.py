@@ -20,7 +20,7 @@ from meshcut.commits import (
     storage_of,
 )
 from meshcut.commits.course import Resize
-from meshcut.commits.records import Audit, Bar
+from meshcut.commits.records import Bar, Recheck
 from meshcut.commits.replication.survivors import Survivors
 from meshcut.commits.storages.directories import LocalDisks
 from meshcut.deploy.slurm import commands as slurm
@@ -49,7 +49,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     kept_steps: list[int]
     """The committed steps that the run's policy keeps, and whose log entries are intact."""
     held_steps: list[int]
-    """The commits that are held until an audit has passed. The steps after the first may have had other data."""
+    """The commits that are held until a recheck has passed. The steps after the first may have had other data."""
     log_problem: str | None
     step: int | None
     step_time: float | None
@@ -92,7 +92,7 @@ def run_status(
     """
     with (storage := storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
-        run, commits, started_at, problem, audit, bars, has_gone_back = _read_log(run_dir, etcd, secret, servers)
+        run, commits, started_at, problem, recheck, bars, has_gone_back = _read_log(run_dir, etcd, secret, servers)
     was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
     if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
@@ -119,7 +119,7 @@ def run_status(
         committed_step=committed,
         state_digest=commits[-1].digest if commits else None,
         kept_steps=[commit.step for commit in commits],
-        held_steps=audit.steps_held if audit else [],
+        held_steps=recheck.steps_held if recheck else [],
         log_problem=problem,
         step=step,
         step_time=step_time,
@@ -177,7 +177,7 @@ class _FromLog(NamedTuple):
     commits: list[Commit]
     started_at: float | None
     problem: str | None
-    audit: Audit | None = None
+    recheck: Recheck | None = None
     bars: tuple[Bar, ...] = ()
     has_gone_back: bool = False
     """Whether the run has gone back to a step, and has committed none since."""
@@ -187,8 +187,8 @@ def _read_log(run_dir: str | Path, etcd: Etcd | None, secret: Secret | None, ser
     """Reads the commit log. If it is damaged or away, this returns the problem and whatever is still readable."""
 
     def summary(log: CommitLog, problem: str | None) -> _FromLog:
-        commits, has_gone_back = log.as_audited().commits, log.extent.committed > (log.latest_at or 0) + 1
-        return _FromLog(log.run, commits, log.started_at, problem, log.audit, log.bars, has_gone_back)
+        commits, has_gone_back = log.as_rechecked().commits, log.extent.committed > (log.latest_at or 0) + 1
+        return _FromLog(log.run, commits, log.started_at, problem, log.recheck, log.bars, has_gone_back)
 
     storage, problem, is_damaged = storage_of(run_dir, etcd), None, False
     try:

@@ -12,20 +12,3 @@ from meshcut.rpc.frames import ChannelClosed, WrongSecret
 from meshcut.rpc.redundant import RedundantChannel
 from meshcut.rpc.secret import Secret
 from meshcut.rpc.server import Server, listen, serving_on_a_thread
-
-__all__ = [
-    "LOOPBACK",
-    "Address",
-    "BlockingChannel",
-    "Channel",
-    "ChannelClosed",
-    "RedundantChannel",
-    "Secret",
-    "Server",
-    "WrongSecret",
-    "adopt",
-    "connect",
-    "connect_blocking",
-    "listen",
-    "serving_on_a_thread",
-]

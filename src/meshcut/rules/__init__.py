@@ -13,7 +13,7 @@ docs/internals/adding-a-rule.md is the tutorial.
     ops/           the rules for JAX's primitives
 """
 
-from meshcut.rules import ops  # noqa: F401  (registers them)
+from meshcut.rules import ops  # It registers the rules.
 from meshcut.rules.context import ShardContext, ShardInfo, identity
 from meshcut.rules.factors import Dim, Factor, Port, Rule, Strategy, parallel
 from meshcut.rules.registry import (
@@ -27,24 +27,3 @@ from meshcut.rules.registry import (
     users_code_for,
     users_code_under,
 )
-
-__all__ = [
-    "Dim",
-    "Factor",
-    "Port",
-    "Rule",
-    "ShardContext",
-    "ShardInfo",
-    "Strategy",
-    "decomposition",
-    "decomposition_for",
-    "fallback_rule",
-    "identity",
-    "parallel",
-    "remedy_for",
-    "replicated",
-    "rule",
-    "rule_for",
-    "users_code_for",
-    "users_code_under",
-]

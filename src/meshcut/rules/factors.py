@@ -120,6 +120,8 @@ class Rule:
 
     It is over 1 for an array that goes through memory several times.
     """
+    scratch: Sequence[int] = ()
+    """For each large array that the operation holds on an accelerator only while it runs, a port of about its size."""
     travelling_operands: int | None = None
     """If only the first so many operands are ever sent, their number. A `comm_fraction` is then a fraction of those."""
     is_in_place: bool = False

@@ -53,10 +53,11 @@ _ZERO_AT_ZERO = (
     "log1p mul neg reduce_max reduce_min reduce_precision reduce_prod reduce_sum sin sinh sqrt square tan tanh"
 )
 _KEEP_ZEROS = {*_COPIES, *_ZERO_AT_ZERO.split()}
-_SINGULAR = "acos acosh asin atan2 atanh cbrt digamma erf_inv lgamma log log1p pow rsqrt sqrt"
+_SINGULAR = frozenset("acos acosh asin atan2 atanh cbrt digamma erf_inv lgamma log log1p pow rsqrt sqrt".split())  # noqa: SIM905
 """Each of these has an infinite slope, or no value, at 0 or 1."""
 _GROUPED_MATMULS = {"ragged_dot_general", "routed_dot", "routed_outer"}
 _MATMULS = {"attention", "attention_backward", "conv_general_dilated", "dot_general", *_GROUPED_MATMULS}
+_WRAPPERS = {"custom_partitioning", "pallas_call", "reduce", "reduce_window"}
 _SUMS = ("add", "add_any", "sub")
 _CASTS = ("convert_element_type", "reduce_precision")
 _FACTORIZATIONS = {"eig", "eigh", "geqp3", "geqrf", "hessenberg", "lu", "qr", "schur", "svd", "tridiagonal"}
@@ -75,7 +76,7 @@ def name_of(op: Op) -> str:
 
 def is_float(value: Any) -> bool:
     """Returns whether the elements of a value are floats or complex numbers."""
-    dtype = value.dtype
+    dtype = value.type.dtype if type(value) is Value else value.dtype
     try:
         return _INEXACT[type(dtype)]  # A dtype takes several times as long to hash as its class.
     except KeyError:
@@ -92,7 +93,7 @@ def arithmetic_of(op: Op) -> Arithmetic:
         return Arithmetic.EXACT if is_exact else Arithmetic.POLYNOMIAL
     if name == "update_row" and op.params["reduce_op"] not in (ReduceOp.SUM, ReduceOp.PROD):
         return Arithmetic.EXACT
-    if wraps_code(op) and not any(map(_rounds, jaxprs_in_params(op.params))):
+    if name in _WRAPPERS and not any(map(_rounds, jaxprs_in_params(op.params))):
         return Arithmetic.EXACT
     return _ARITHMETIC.get(name, Arithmetic.ROUNDED)
 
@@ -104,7 +105,7 @@ def is_elementwise(op: Op) -> bool:
 
 def wraps_code(op: Op) -> bool:
     """Returns whether an operation runs code of the user's own, such as a Pallas kernel."""
-    return name_of(op) in ("custom_partitioning", "pallas_call", "reduce", "reduce_window")
+    return name_of(op) in _WRAPPERS
 
 
 def is_opaque(op: Op) -> bool:
@@ -184,7 +185,8 @@ def constant_gain(op: Op) -> float | None:
 
 def multiplies_matrices(op: Op) -> bool:
     """Returns whether an operation is a matmul, a convolution or attention, or a kernel that has one."""
-    return name_of(op) in _MATMULS or (wraps_code(op) and any(map(_has_matmul, jaxprs_in_params(op.params))))
+    name = name_of(op)
+    return name in _MATMULS or (name in _WRAPPERS and any(map(_has_matmul, jaxprs_in_params(op.params))))
 
 
 def _has_matmul(code: Jaxpr) -> bool:
@@ -200,11 +202,13 @@ def singular_operands(op: Op) -> list[Value]:
     if name == "div":
         return op.operands[1:]
     is_reciprocal = name == "integer_pow" and op.params["y"] < 0
-    return op.operands if is_reciprocal or name in _SINGULAR.split() else []
+    return op.operands if is_reciprocal or name in _SINGULAR else []
 
 
 def examined_by(op: Op) -> list[Value]:
     """Returns the operands whose last bits can flip an operation's outcomes, or nothing if it is no decision."""
+    if not outcomes_of(op):
+        return []
     name = name_of(op)
     if name == "sort":
         examined = op.operands[: op.params["num_keys"]]
@@ -212,7 +216,7 @@ def examined_by(op: Op) -> list[Value]:
         examined = [op.operands[_POOL_GRADIENTS[name]]]
     else:
         examined = op.operands
-    return [value for value in examined if value.constant is None and is_float(value)] if outcomes_of(op) else []
+    return [value for value in examined if value.constant is None and is_float(value)]
 
 
 def outcomes_of(op: Op) -> list[Value]:
@@ -224,7 +228,7 @@ def outcomes_of(op: Op) -> list[Value]:
         return op.results[1:]  # The first key, once sorted, changes no more than it did before.
     if name in _CASTS and is_float(op.results[0]):
         return op.results if _mantissa_bits(op) < _FINE_MANTISSA_BITS and _drops_bits(op) else []
-    if wraps_code(op) and any(map(_decides, jaxprs_in_params(op.params))):
+    if name in _WRAPPERS and any(map(_decides, jaxprs_in_params(op.params))):
         return op.results
     outcomes = [result for result in op.results if not is_float(result)]
     return [] if outcomes and _tests_for_special_values(op) else outcomes

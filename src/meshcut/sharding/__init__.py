@@ -3,19 +3,3 @@
 from meshcut.sharding.mesh import Mesh, SubAxes, SubAxis, block_index, ceil_div, describe_sub_axes, num_shards
 from meshcut.sharding.sharding import Box, ReduceOp, Sharding
 from meshcut.sharding.transfer import Kind, Transfer, Window
-
-__all__ = [
-    "Box",
-    "Kind",
-    "Mesh",
-    "ReduceOp",
-    "Sharding",
-    "SubAxes",
-    "SubAxis",
-    "Transfer",
-    "Window",
-    "block_index",
-    "ceil_div",
-    "describe_sub_axes",
-    "num_shards",
-]

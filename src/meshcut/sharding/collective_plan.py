@@ -33,7 +33,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from meshcut.sharding.mesh import Mesh, SubAxes, SubAxis, block_index, ceil_div, num_shards
+from meshcut.sharding.mesh import Mesh, SubAxes, SubAxis, block_index, ceil_div, num_shards, runs_of
 from meshcut.sharding.sharding import Sharding
 from meshcut.sharding.transfer import Kind, Transfer
 
@@ -105,8 +105,13 @@ class Pieces:
     first: Ints
     count: Ints
 
-    def __getitem__(self, rows: NDArray[Any]) -> "Pieces":
-        return Pieces(*(column[rows] for column in vars(self).values()))
+    def __getitem__(self, chosen: NDArray[np.bool_]) -> "Pieces":
+        rows = np.flatnonzero(chosen)  # NumPy would search the mask again for each column.
+        return self if len(rows) == len(chosen) else self.take(rows)
+
+    def take(self, rows: NDArray[Any]) -> "Pieces":
+        """Returns the pieces with these numbers, in this order."""
+        return Pieces(*(column.take(rows, 0) for column in vars(self).values()))
 
 
 @lru_cache(maxsize=64)
@@ -272,14 +277,15 @@ def active_sub_axes(transfer: Transfer) -> SubAxes:
 def offsets(sub_axes: SubAxes) -> Ints:
     """Returns what each block index along `sub_axes` adds to a device's number."""
     result = np.zeros(1, np.int64)
-    for sub_axis in sub_axes:
+    for sub_axis in runs_of(sub_axes):
         result = np.add.outer(result, np.arange(sub_axis.size) * sub_axis.stride).ravel()
     return result
 
 
 def without(sub_axes: SubAxes, device: Any) -> Any:
     """Returns the first device of the group that `device` forms along `sub_axes`, where those coordinates are zero."""
-    return device - sum(sub_axis.coordinate(device) * sub_axis.stride for sub_axis in sub_axes)
+    runs = runs_of(tuple(sorted(sub_axes, reverse=True)))
+    return device - sum(run.coordinate(device) * run.stride for run in runs)
 
 
 def agree(except_along: SubAxes, devices: Ints, device: int) -> NDArray[np.bool_]:
@@ -377,6 +383,8 @@ def _contended(transfer: Transfer) -> tuple[SubAxes, SubAxes]:
 def _balanced_senders(transfer: Transfer, phases: Phases, receiver: Ints, sender: Ints) -> Ints:
     """Spreads the devices that want one block over its replicas. A device that holds it keeps its own."""
     deciding, displaced = _contended(transfer)
+    if not deciding:
+        return sender
     if phases.local:
         deciding = tuple(sub_axis for sub_axis in deciding if sub_axis in phases.local)
     turn = block_index(displaced, receiver) - block_index(displaced, sender)

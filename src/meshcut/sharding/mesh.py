@@ -51,9 +51,9 @@ def ceil_div(size: Any, count: int) -> Any:
 
 def block_index(sub_axes: Iterable[SubAxis], device: Any) -> Any:
     """Returns which block `device` holds of a dimension that these sub-axes split, most significant first."""
-    runs = _runs(sub_axes)
+    runs = runs_of(tuple(sub_axes))
     # Out of order, shifts would look to LLVM like a reversal of bits, for which it uses an instruction that few have.
-    coordinate = _coordinate_by_shifts if runs == sorted(runs, reverse=True) else SubAxis.coordinate
+    coordinate = _coordinate_by_shifts if list(runs) == sorted(runs, reverse=True) else SubAxis.coordinate
     index = device * 0
     for run in runs:
         index = index * run.size + coordinate(run, device)
@@ -79,7 +79,7 @@ def describe_sub_axes(sub_axes: Iterable[SubAxis], exact: bool = False) -> str:
 @lru_cache(maxsize=4096)
 def _describe_sub_axes(sub_axes: SubAxes, exact: bool) -> str:
     if exact:
-        return ",".join(_describe_run(run) for run in _runs(sub_axes))
+        return ",".join(_describe_run(run) for run in runs_of(sub_axes))
     names = []
     for axis, axis_size in {each.axis: each.axis_size for each in sub_axes}.items():
         used = num_shards(each for each in sub_axes if each.axis == axis)
@@ -87,7 +87,8 @@ def _describe_sub_axes(sub_axes: SubAxes, exact: bool) -> str:
     return ",".join(names)
 
 
-def _runs(sub_axes: Iterable[SubAxis]) -> list[SubAxis]:
+@lru_cache(maxsize=4096)
+def runs_of(sub_axes: SubAxes) -> SubAxes:
     """Joins adjacent sub-axes of one axis into larger ones, which are no longer prime."""
     runs: list[SubAxis] = []
     for sub_axis in sub_axes:
@@ -95,7 +96,7 @@ def _runs(sub_axes: Iterable[SubAxis]) -> list[SubAxis]:
             runs[-1] = sub_axis._replace(size=runs[-1].size * sub_axis.size)
         else:
             runs.append(sub_axis)
-    return runs
+    return tuple(runs)
 
 
 def _describe_run(run: SubAxis) -> str:

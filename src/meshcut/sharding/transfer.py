@@ -75,7 +75,7 @@ class Transfer:
             return window
         count = num_shards(self.destination.dims[dim])
         block = ceil_div(self.shape[dim], count)
-        return Window(tuple(index * block for index in range(count)), block)
+        return Window(tuple(range(0, count * block, block)) if block else (0,) * count, block)
 
     @property
     def kind(self) -> Kind:

@@ -23,24 +23,3 @@ from meshcut.spmd.program import (
     Stream,
     WhileLoop,
 )
-
-__all__ = [
-    "Array",
-    "AsyncDone",
-    "AsyncStart",
-    "Body",
-    "Branch",
-    "Compute",
-    "Constant",
-    "Control",
-    "Instruction",
-    "MakePartial",
-    "OptimizationBarrier",
-    "PipelinedScan",
-    "Program",
-    "Reshard",
-    "ScanLoop",
-    "Stream",
-    "WhileLoop",
-    "partition",
-]

@@ -12,6 +12,8 @@ Delaying a reshard and issuing one early both hold memory, so each is limited.
 """
 
 from collections import deque
+from collections.abc import Container
+from itertools import groupby
 from typing import TypeGuard
 
 from meshcut.spmd.memory import block_bytes, peak_bytes
@@ -25,16 +27,20 @@ LOOKAHEAD = 32
 """How many later reshards are considered for going early."""
 
 
-def bucket_reshards(program: Program) -> None:
-    """Reorders the program's instructions in place, and merges reshards that end up adjacent."""
-    _bucket_in(program.main, min(MOST_SLACK_BYTES, SLACK_FRACTION * peak_bytes(program.main)))
+def bucket_reshards(program: Program, fences: Container[Instruction] = ()) -> None:
+    """Reorders the program's instructions in place, and merges reshards that end up adjacent. None passes a fence."""
+    _bucket_in(program.main, min(MOST_SLACK_BYTES, SLACK_FRACTION * peak_bytes(program.main)), fences)
 
 
-def _bucket_in(body: Body, slack_bytes: float) -> None:
+def _bucket_in(body: Body, slack_bytes: float, fences: Container[Instruction]) -> None:
     for instruction in body.instructions:
         for inner in bodies_of(instruction):
-            _bucket_in(inner, slack_bytes)
-    body.instructions = _Bucketer(body, slack_bytes).run()
+            _bucket_in(inner, slack_bytes, fences)
+    ordered: list[Instruction] = []
+    for _, run in groupby(body.instructions, fences.__contains__):
+        defined = [*body.params, *(array for each in ordered for array in each.results)]
+        ordered += _Bucketer(Body(defined, list(run), []), slack_bytes).run()
+    body.instructions = ordered
 
 
 class _Bucketer:

@@ -24,6 +24,7 @@ from meshcut.spmd.program import (
     Program,
     Reshard,
     ScanLoop,
+    applies,
     needs_agreement,
 )
 
@@ -38,7 +39,7 @@ def mark_idle_loops(program: Program) -> None:
 
 def _busy_flag(loop: ScanLoop) -> BusyFlag | None:
     (body,) = loop.bodies
-    marks = (each for each in body.instructions if isinstance(each, Compute) and each.op.name == "unless_idle")
+    marks = (each for each in body.instructions if applies(each, "unless_idle"))
     if not (mark := next(marks, None)) or mark.operands[1] not in body.params:
         return None
     stages = mark.strategy[0]

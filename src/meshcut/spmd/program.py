@@ -16,12 +16,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from functools import cache
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeGuard
 
 import numpy as np
 
 from meshcut.ir import ArrayType, Barrier, Cond, Op, Scan, Source, Value, While
-from meshcut.ir.control_flow import trips_of
+from meshcut.ir.control_flow import due_fraction_of, trips_of
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.rules import Rule, Strategy, users_code_under
 from meshcut.rules.attention.operation import Form
@@ -77,7 +77,7 @@ class Compute:
     """The communication that the rule does itself, such as halo exchanges, in order."""
     stream: "QueueStream | None" = None
     """Another way to do that communication, which a backend with streams takes (overlap/queues.py)."""
-    handover: "Handover | None" = None
+    split: "SplitHop | None" = None
     """Set on a hop that a backend may split in two, and on the instruction that needs what the hop brings."""
     flops_per_sent_byte: float = 1.0
     """The arithmetic that takes as long as one byte of the rule's own communication."""
@@ -204,6 +204,11 @@ class Control:
         """How many times the bodies are expected to run."""
         return trips_of(self.op)
 
+    @property
+    def due_trips(self) -> Fraction | int:
+        """The same on average, if the trips that are not due are left out."""
+        return self.trips * due_fraction_of(self.op)
+
 
 @dataclass(eq=False, slots=True)
 class ScanLoop(Control):
@@ -229,8 +234,8 @@ class BusyFlag(NamedTuple):
 
 
 @dataclass(eq=False, slots=True)
-class Handover:
-    """A hop as two halves: `hop` only sends, and in the next tick `reader` first receives `held` (handovers.py)."""
+class SplitHop:
+    """A hop as two halves: `hop` only sends, and in the next tick `reader` first receives `held` (split_hops.py)."""
 
     hop: Compute
     reader: Compute
@@ -238,10 +243,6 @@ class Handover:
     is_busy: Array
     """Says whether this device's stage does either half in the present tick."""
     busy_fraction: Fraction
-
-
-DEADLINES = (0.4, 0.8), (0.2, 0.6), (0.55, 0.95)
-"""The usual deadlines of a `PipelinedScan`, and those that are tried if the compiled program waits."""
 
 
 @dataclass(eq=False, slots=True)
@@ -252,13 +253,6 @@ class PipelinedScan(Control):
     """
 
     op: Scan
-    deadlines: tuple[float, float] = field(default=DEADLINES[0], kw_only=True)
-    """The fractions of a trip's work by which the prefetch's and the drain's collectives must end on GPUs.
-
-    XLA runs one collective at a time, as late as it can. It would put these at the very end, behind the sums of the
-    trip's own gradients, where no arithmetic is left to hide them. Its estimates of matmuls are far out, so no one
-    pair suits every layer (journal/replayed-schedules.md).
-    """
 
 
 @dataclass(eq=False, slots=True)
@@ -312,6 +306,11 @@ class Program:
 def bodies_of(instruction: Instruction) -> list[Body]:
     """Returns the bodies nested directly inside an instruction."""
     return instruction.bodies if isinstance(instruction, Control) else []
+
+
+def applies(instruction: Instruction, name: str) -> TypeGuard[Compute]:
+    """Returns whether an instruction runs the operation of this name."""
+    return isinstance(instruction, Compute) and instruction.op.name == name
 
 
 def communicates(instruction: Instruction) -> bool:

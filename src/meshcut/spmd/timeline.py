@@ -103,7 +103,7 @@ class Costs:
         """Returns the time of an instruction's arithmetic, reads and writes, with all that is nested inside it."""
         if isinstance(instruction, Control):
             inner = (each for body in instruction.bodies for each in body.instructions)
-            return instruction.trips * math.fsum(self.compute_s(each, only_heavy) for each in inner)
+            return instruction.due_trips * math.fsum(self.compute_s(each, only_heavy) for each in inner)
         if not isinstance(instruction, Compute) or (only_heavy and not instruction.rule.is_heavy):
             return 0.0
         # On an accelerator, the arithmetic of a fused operation hides behind its kernel's reads and writes.
@@ -189,6 +189,8 @@ class _Simulation:
         """The transfer that each array has yet to arrive by."""
         self.queues = {Lane.INSIDE: [_Flight(0)], Lane.BETWEEN: [_Flight(0)]}
         """The transfers that each link has been given, in order."""
+        if costs.target.platform == "cuda":  # One stream runs all collectives.
+            self.queues[Lane.INSIDE] = self.queues[Lane.BETWEEN]
         self.made_s: dict[Array, float] = {}
         self.scans: list[_Running] = []
         self.straggling = 1.0
@@ -212,7 +214,7 @@ class _Simulation:
 
     def _execute(self, instruction: Instruction, trips: float) -> None:
         if isinstance(instruction, Compute) and instruction.op.name == "hop" and self._is_split(instruction):
-            self._hand_over(instruction, trips)
+            self._split_hop(instruction, trips)
         elif isinstance(instruction, Compute):
             for bucket in instruction.buckets:
                 self._send_now(instruction, bucket, trips, self._hidden_s(instruction, bucket, trips))
@@ -226,12 +228,12 @@ class _Simulation:
                 self.run(body, trips * instruction.trips)
 
     def _is_split(self, hop: Compute) -> bool:
-        return hop.handover is not None and not self.costs.target.accelerator
+        return hop.split is not None and not self.costs.target.accelerator
 
-    def _hand_over(self, hop: Compute, trips: float) -> None:
+    def _split_hop(self, hop: Compute, trips: float) -> None:
         """Only the first microbatch is waited for at each hop, unless the link is slower than the stage's work."""
-        assert hop.handover
-        costs, sends = self.costs, trips * hop.handover.busy_fraction
+        assert hop.split
+        costs, sends = self.costs, trips * hop.split.busy_fraction
         bulk_s, rounds_s = costs.travel_s(hop.transfers)
         # Where a machine has several stages, only one of their hops leaves it, and that one has the link to itself.
         lane = costs.lane(hop.transfers)
@@ -244,6 +246,8 @@ class _Simulation:
 
     def _hidden_s(self, compute: Compute, bucket: Sequence[TypedTransfer], trips: float) -> float:
         """Returns how much of a pipeline's own traffic travels beside its arithmetic."""
+        if self.costs.target.accelerator:  # It has no streams, and its hops wait for both ends.
+            return 0
         bulk_s, rounds_s = (trips * seconds for seconds in self.costs.travel_s(bucket))
         free_s = bulk_s - self.costs.displaced_s(bulk_s)
         if compute.stream:
@@ -291,7 +295,7 @@ class _Simulation:
             self.straggling = straggling(self.costs.target, self.costs.mesh)
         if scan.only_if and scan.fills_bubbles:
             trips *= scan.only_if.busy_fraction
-        self.run(scan.bodies[0], trips * scan.trips)
+        self.run(scan.bodies[0], trips * scan.due_trips)
         self.straggling = outside
         self.scans.pop()
         scan_s = self.now_s - start_s

@@ -118,11 +118,11 @@ def _decisions(control: Control) -> int:
 
 def _sends(instruction: Compute | Reshard, trips: int, skips_idle: bool) -> int:
     """Returns how often a device makes the transfers of an instruction that it reaches `trips` times."""
-    handover = instruction.handover if skips_idle and isinstance(instruction, Compute) else None
-    return int(trips * handover.busy_fraction) if handover else trips
+    split = instruction.split if skips_idle and isinstance(instruction, Compute) else None
+    return int(trips * split.busy_fraction) if split else trips
 
 
 def _runs(control: Control, trips: int, skips_idle: bool) -> int:
     """Returns how often a device runs the bodies of an instruction that it reaches `trips` times."""
     flag = control.only_if if skips_idle and isinstance(control, ScanLoop) else None
-    return int(trips * control.trips * (flag.busy_fraction if flag else 1))
+    return int(trips * control.due_trips * (flag.busy_fraction if flag else 1))

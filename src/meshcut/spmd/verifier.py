@@ -11,8 +11,10 @@ import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from meshcut.errors import MeshcutError
-from meshcut.ir import Source
+from meshcut.ir import ArrayType, Source
 from meshcut.ir.graph import is_narrow_float
 from meshcut.rules.factors import AnyOf, Dim, Factor, factors_of
 from meshcut.sharding import Mesh, ReduceOp, Sharding, SubAxis, Transfer, num_shards
@@ -289,6 +291,10 @@ class _Verifier:
             self.alike(carries, others)
         self.alike(inputs, input_rows, stacked=True)
         self.alike(outputs, output_rows, stacked=True)
+        if loop.op.due_fraction < 1:
+            has_flags = input_rows[-1].type == ArrayType((), np.dtype(bool)) and isinstance(loop, ScanLoop)
+            self.require(has_flags and not outputs, "a loop cannot tell which of its trips are due", input_rows[-1])
+            self.predicate(inputs[-1])
 
     def pipelined_scan(self, loop: PipelinedScan, prefetch: Body, main: Body, drain: Body) -> None:
         taken, kept = len(loop.operands), len(main.results) - len(drain.params)

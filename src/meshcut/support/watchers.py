@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, Generic, TypeVar
 
+from meshcut.support.contexts import setting
+
 A = TypeVar("A")
 B = TypeVar("B")
 
@@ -18,11 +20,8 @@ class _Watchers(Generic[A, B]):
 
     @contextmanager
     def watching(self, watcher: Callable[[A, B], None]) -> Iterator[None]:
-        token = self._current.set((*self._current.get(), watcher))
-        try:
+        with setting(self._current, (*self._current.get(), watcher)):
             yield
-        finally:
-            self._current.reset(token)
 
     def announce(self, first: A, second: B) -> None:
         for watcher in self._current.get():

@@ -4,6 +4,9 @@ import gc
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+_MANY_OBJECTS = 200_000
+"""So many objects have outlived their block, and are mostly kept for good. Each scan of them takes a second."""
+
 
 @contextmanager
 def without_garbage_collection() -> Iterator[None]:
@@ -14,6 +17,8 @@ def without_garbage_collection() -> Iterator[None]:
         yield
     finally:
         if was_enabled:
+            if gc.get_count()[0] > _MANY_OBJECTS:
+                count_all_as_old()
             gc.enable()
 
 

@@ -16,7 +16,6 @@ import ctypes
 import os
 import resource
 import secrets
-import select
 import signal
 import sys
 import time
@@ -150,7 +149,7 @@ def _kill_tree(pid: int) -> None:
 def main() -> None:
     """Waits for the process of the first pidfd to end, and then kills those of the others, or those with the mark."""
     command, *others = map(int, sys.argv[1:])
-    _await_end(command, None)
+    processes.wait_readable([command])
     _end(others)
     if mark := int(os.environ.get(_MARK_VARIABLE, 0)):
         seen = {os.getpid()}
@@ -175,14 +174,8 @@ def _end(handles: list[int]) -> None:
     deadline = time.monotonic() + CLEANUP_S
     for handle in sorted(handles, key=lambda handle: _ignores_sigterm(pids[handle])):
         patience_s = max(deadline - time.monotonic(), 0.0) if _ignores_sigterm(pids[handle]) else 0.0
-        if not _await_end(handle, patience_s):
+        if not processes.wait_readable([handle], patience_s):
             _kill_tree(pids[handle])
-
-
-def _await_end(handle: int, timeout_s: float | None) -> bool:
-    poller = select.poll()
-    poller.register(handle)
-    return bool(poller.poll(None if timeout_s is None else timeout_s * 1000))
 
 
 if __name__ == "__main__":

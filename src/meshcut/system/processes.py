@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from meshcut.system.descriptors import memory_file
 from meshcut.system.stop_signals import STOP_SIGNALS as STOP_SIGNALS
@@ -24,6 +25,11 @@ FAULT_AROUND_BYTES = 256 << 10
 _PR_SET_PDEATHSIG = 1
 
 
+def boot_id() -> str:
+    """Returns what all processes under this running kernel share, even across containers."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
 def start_module(
     module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None, in_own_session: bool = False
 ) -> subprocess.Popen[bytes]:
@@ -31,13 +37,16 @@ def start_module(
 
     The child ignores the stop signals, and its output goes to standard error. Only the user's command acts on those
     signals and writes to standard output.
+
+    Its idle OpenMP threads sleep, unless the user has asked otherwise. PyTorch's would spin on the workers' cores after
+    each copy of a batch (journal/untuned-models.md).
     """
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # Inherited, so the child is never exposed.
     try:
         return subprocess.Popen(
             [sys.executable, "-P", "-m", module, *map(str, fds)],
             pass_fds=fds,
-            env={**os.environ, "OPENBLAS_NUM_THREADS": "1", **(environment or {})},
+            env={"OMP_WAIT_POLICY": "PASSIVE", **os.environ, "OPENBLAS_NUM_THREADS": "1", **(environment or {})},
             stdin=subprocess.DEVNULL,
             stdout=2,
             start_new_session=in_own_session,
@@ -154,11 +163,23 @@ def is_paused(pid: int) -> bool:
         return False
 
 
-def stolen_s() -> float:
-    """Returns for how long a hypervisor has withheld the cores that this process may use, on average over them."""
+class CoreTimes(NamedTuple):
+    """The kernel's counters for the cores that this process may use, as of a monotonic time."""
+
+    at: float
+    idle_s: float
+    """For how long they have been idle, in all."""
+    stolen_s: float
+    """For how long a hypervisor has withheld the average one."""
+
+
+def core_times() -> CoreTimes:
+    """Reads those counters."""
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     lines = (line.split() for line in Path("/proc/stat").read_text().splitlines() if line.startswith("cpu"))
-    return sum(int(words[8]) for words in lines if words[0] in cores) / os.sysconf("SC_CLK_TCK") / len(cores)
+    own = [words for words in lines if words[0] in cores]
+    idle_s, stolen_s = (sum(int(words[column]) for words in own) / os.sysconf("SC_CLK_TCK") for column in (4, 8))
+    return CoreTimes(time.monotonic(), idle_s, stolen_s / len(cores))
 
 
 def process_age_s() -> float:

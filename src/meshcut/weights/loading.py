@@ -8,7 +8,7 @@ import contextlib
 import math
 import socket
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import NamedTuple, Protocol, cast
@@ -215,15 +215,23 @@ def reopen_weights(initial: InitialWeights, disk: Disk) -> Iterator[dict[str, St
 
 def _describe(array: StoredArray, leaf: str = "", dtype: str | None = None) -> InitialArray:
     """Reads a whole array for its checksum, and raises BadInput if it has a value that the leaf cannot hold."""
-    checksum = xxhash.xxh3_128()
+    checksum, may_lose = xxhash.xxh3_128(), dtype is not None and not _holds_every(array.dtype, dtype)
     for piece in array.pieces():
         checksum.update(piece)
-        if dtype and dtype != array.dtype and (lost := _unfit(np.frombuffer(piece, array.dtype), dtype)).size:
+        if dtype and may_lose and (lost := _unfit(np.frombuffer(piece, array.dtype), dtype)).size:
             raise BadInput(
                 f"{leaf} has the value {lost[0]} in {array.path}, which the job's {dtype} cannot hold. "
                 "Give the leaf a wider dtype, or convert the weights yourself."
             )
     return InitialArray(str(array.path), array.place, array.shape, array.dtype, checksum.hexdigest())
+
+
+@cache
+def _holds_every(stored: str, dtype: str) -> bool:
+    """Tells whether a dtype is known to hold all values of another. Those of a narrow one are all tried."""
+    if stored == dtype or np.dtype(stored).itemsize > 2:
+        return stored == dtype
+    return not _unfit(np.arange(1 << 16, dtype=np.uint16).view(stored), dtype).size
 
 
 def _unfit(values: np.ndarray, dtype: str) -> np.ndarray:

@@ -132,8 +132,9 @@ def test_a_message_is_refused_if_it_was_altered_together_with_its_checksum():
         assert fault_of(receiver).kind == "corrupt"
 
 
-def test_trailers_are_chained_gmacs_under_a_key_of_their_own_connection_and_direction(monkeypatch):
-    bucket, block, keys, seen = gathering(2), np.ones(2, np.int32), [], bytearray()
+@pytest.mark.parametrize("length", [2, 102, 20_002])
+def test_trailers_are_chained_gmacs_under_a_key_of_their_own_connection_and_direction(length, monkeypatch):
+    bucket, block, keys, seen = gathering(length), np.arange(length, dtype=np.int32), [], bytearray()
 
     def noting_keys(secret, challenges, is_dialer):
         made = link_keys(secret, challenges, is_dialer)
@@ -147,7 +148,7 @@ def test_trailers_are_chained_gmacs_under_a_key_of_their_own_connection_and_dire
         link.rewrite = seen.extend
         ranks.each(lambda _, end: [end.transfer(bucket, [block]) for _ in range(2)])
     assert len(set(keys)) == len(keys) >= 4
-    tag, size = bytes(16), HEADER_BYTES + 16
+    tag, size = bytes(16), HEADER_BYTES + block.nbytes + 8
     for number, (start, end) in enumerate([(0, size - 8), (size - 8, 2 * size - 8)]):
         tag = AESGCM(keys[-2]).encrypt(number.to_bytes(12, "little"), b"", tag + seen[start:end])
         assert seen[end : end + 8] == tag[:8]

@@ -3,5 +3,6 @@
 python -m tests.fuzz.exactness FIRST_SEED COUNT
 
 attentions.py, mixtures.py, layers.py   the programs, each with its details
+tables.py                               updates of a table, with a judge of their own
 judge.py                                runs a program in all three ways, and says why any difference is harmless
 """

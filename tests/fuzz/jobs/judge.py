@@ -16,7 +16,7 @@ RTOL = 1e-3
 MOST_REPORTED_NUMBERS = 1 << 14
 """If a step's metrics have more numbers than this, arrays among them may be reported by their type alone."""
 IDLE_BYTES = {"native": 160_000_000, "jax": 230_000_000}
-"""What docs/memory.md allows a worker that has loaded a small program and holds no arrays."""
+"""What docs/planning.md allows a worker that has loaded a small program and holds no arrays."""
 IDLE_BYTES_PER_LEAF = 200_000
 """The code for one leaf, in `init`, `step` and `evaluate`."""
 SAFETENSORS_DTYPES = {"BOOL": "bool", "BF16": "bfloat16", "F8_E4M3": "float8_e4m3fn", "F8_E5M2": "float8_e5m2"}

@@ -15,6 +15,8 @@ from jax.experimental import pallas as pl
 EXPERTS = 4
 VARIANTS = 12
 """A block's `variant` is a number below this, from which it takes its own choices."""
+BIASED = VARIANTS - 1
+"""The variant of sorted experts that have biases."""
 
 
 class Block(NamedTuple):
@@ -186,7 +188,8 @@ def sorted_experts(x, variant, key, router, experts):
     probabilities = jax.nn.softmax(tokens @ router)
     chosen = probabilities.argmax(-1)
     order, sizes = jnp.argsort(chosen), jnp.bincount(chosen, length=EXPERTS).astype(jnp.int32)
-    outputs = lax.ragged_dot(tokens[order], experts, sizes)[jnp.argsort(order)]
+    outputs = lax.ragged_dot(tokens[order], experts, sizes)
+    outputs = (outputs + experts[:, 0][chosen[order]] if variant == BIASED else outputs)[jnp.argsort(order)]
     return (jnp.tanh(outputs) * probabilities.max(-1, keepdims=True)).reshape(x.shape)
 
 

@@ -24,6 +24,7 @@ import jax.numpy as jnp
 import numpy as np
 
 import meshcut
+from meshcut.compiler.proposals.stages import in_waves, with_stages
 from meshcut.errors import BadInput, DoesNotFit
 from meshcut.hardware.target import Link, Target
 from meshcut.job.definition import leaf_name, named_leaves
@@ -102,6 +103,8 @@ class Case:
     """If not 0, the seed with which every copy of a rounded float gets other last bits (backends/disturb.py)."""
     suggested_share: float | None = None
     """If given, the cap is this fraction of what the seed's latest refusal suggested."""
+    in_waves: bool = False
+    """Whether a forced pipeline gets waves if it allows them. The search would take them only under a tight cap."""
 
 
 @dataclass(frozen=True)
@@ -152,7 +155,11 @@ def draw(seed: int) -> tuple[Model, Setup, list[Case]]:
     if counts := [count for count in (2, 3, 4) if math.prod(mesh.values()) % count == 0 and count <= model.depth]:
         staged = {"stages": rng.choice(counts)} | rng.choice([{}, first])
         options += [(None, staged), (cap(0.7, 1), staged)]
-    return model, setup, [Case(share, flags, rng.randint(1, 999) * (rng.random() < 0.5)) for share, flags in options]
+    cases = [Case(share, flags, rng.randint(1, 999) * (rng.random() < 0.5)) for share, flags in options]
+    if counts and (waves := model.examples // counts[0]) > 1:
+        flags = {"stages": counts[0], "microbatches": counts[0] * rng.randint(2, waves)}
+        cases.append(Case(None, flags, cases[-1].disturbance, in_waves=True))
+    return model, setup, cases
 
 
 def run_cases(model: Model, setup: Setup, cases: list[Case], seed: int) -> Iterator[Outcome]:
@@ -208,7 +215,7 @@ def judge_refusal(refusal: Outcome, others: list[Outcome]) -> Outcome:
     if refusal.case.suggested_share == 1:
         return replace(refusal, kind=Kind.FALSELY_REFUSED, detail=f"This cap was suggested. {refusal.detail}")
     for other in others:
-        is_allowed = refusal.case.flags.items() <= other.case.flags.items()
+        is_allowed = refusal.case.flags.items() <= other.case.flags.items() and not other.case.in_waves
         is_allowed &= bool(refusal.case.disturbance) == bool(other.case.disturbance)  # Disturbing takes memory.
         if "stages" in other.case.flags and refusal.case.flags:  # `microbatches` then means the pipeline's.
             is_allowed &= "stages" in refusal.case.flags
@@ -238,9 +245,10 @@ def _run_case(
     yield outcome
     try:
         options = {"memory": cap, "target": setup.target, **case.flags}
-        with _disturbed(case):
+        with _disturbed(case), _with_waves(case):
             plan, call = (_on_workers if setup.engine else _on_devices)(model, setup, samples[0].arguments, options)
         passes = tuple(sorted({type(each).__name__ for each in plan.compiled.main.rewrites}))
+        passes += ("waves",) if any(getattr(each, "waves", 1) > 1 for each in plan.compiled.main.rewrites) else ()
         outcome = replace(
             outcome, kind=Kind.RUNNING, passes=passes, plan_hash=plan.plan_hash, peak_bytes=plan.peak_bytes
         )
@@ -320,6 +328,13 @@ def _state_rules(setup: Setup, state: Any) -> dict[str, jax.P]:
 
 def _disturbed(case: Case) -> Any:
     return mock.patch.dict(os.environ, {"MESHCUT_DISTURB": str(case.disturbance)} if case.disturbance else {})
+
+
+def _with_waves(case: Case) -> Any:
+    def staged(*arguments: Any) -> Any:
+        return in_waves(plain := with_stages(*arguments)) or plain
+
+    return mock.patch("meshcut.compiler.proposals.with_stages", staged) if case.in_waves else contextlib.nullcontext()
 
 
 @contextlib.contextmanager

@@ -48,6 +48,7 @@ OPTIMIZERS = {
     "clipped_adamw": optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(0.1)),
     "adamax": optax.adamax(0.1, eps=0.01),
 }
+_ALL_OPTIMIZERS = OPTIMIZERS | {"adagrad": optax.adagrad(0.1)}
 SMOOTH_LOSSES = ("cross_entropy", "squared_error", "contrastive")
 LOSSES = (*SMOOTH_LOSSES, "worst_example", "hardest_examples", "distance_from_best", "iterated", "hinge")
 DEEP = 48
@@ -109,7 +110,7 @@ class Model:
             layers = layer() if self.stack == "shared" else layer(self.depth)
         params = {"embedding": normal(self.classes, self.width, fan_in=2), "layers": layers}
         state = {"params": params, "key": rng.integers(1 << 32, size=2, dtype=np.uint32)}
-        if optimizer := OPTIMIZERS[self.optimizer]:
+        if optimizer := _ALL_OPTIMIZERS[self.optimizer]:
             state["moments"] = jax.tree.map(moment, jax.eval_shape(optimizer.init, params))
         tokens, labels = rng.integers(self.classes, size=(2, self.examples, self.length), dtype=np.int32)
         features = normal(self.examples, self.length, self.width, fan_in=2)
@@ -129,7 +130,7 @@ class Model:
             gradients, metrics = lax.scan(add, jax.tree.map(jnp.zeros_like, params), halves)
         else:
             gradients, metrics = gradient(batch)
-        if optimizer := OPTIMIZERS[self.optimizer]:
+        if optimizer := _ALL_OPTIMIZERS[self.optimizer]:
             updates, moments = optimizer.update(gradients, state["moments"], params)
             return {"params": optax.apply_updates(params, updates), "key": next_key, "moments": moments}, metrics
         params = jax.tree.map(jnp.subtract, params, gradients)

@@ -12,6 +12,7 @@ import pytest
 
 from meshcut.hardware.target import Link, Target
 from meshcut.passes import Rewrite
+from tests.fuzz.models.blocks import BIASED
 from tests.fuzz.models.campaign import FAILURES, RUNAWAY_S, counting_work, record_of, run_part_of_seed, run_seed, totals
 from tests.fuzz.models.cases import Case, Kind, Outcome, Setup, draw, judge_refusal, run_cases
 from tests.fuzz.models.model import Model
@@ -44,7 +45,12 @@ OCCASIONS = {
     "RematerializeScans": (SCANNED, capped(0.7, 0.5)),
     "RematerializeSegments": (replace(SCANNED, stack="unrolled", blocks=(("mlp", 0), ("norm", 2))), capped(0.6, 0.5)),
     "Reroll": (replace(SCANNED, stack="unrolled"), [Case(None, {"stages": 2}, DISTURBANCE)]),
+    "RouteBiases": (replace(SCANNED, blocks=(("sorted_experts", BIASED),)), capped(0.7)),
     "RouteExperts": (replace(SCANNED, blocks=(("sorted_experts", 0),)), capped(0.7)),
+    "UpdateRows": (
+        replace(SCANNED, optimizer="adagrad", depth=1, classes=20_001),
+        [Case(None, {"microbatches": 2}, DISTURBANCE)],
+    ),
 }
 """For each rewrite, a model and some cases in one of which the search should choose it."""
 

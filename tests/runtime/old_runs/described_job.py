@@ -6,6 +6,7 @@ import jax.numpy as jnp
 import numpy as np
 
 import meshcut
+from meshcut.job.frontend import Frontend
 from meshcut.job.model_folder import FolderArray, ModelFolder, WeightsFile
 
 
@@ -20,4 +21,6 @@ def build(mesh, rate):
 
     weights = {"model.safetensors": WeightsFile({"w": FolderArray("w", (2,), ((0, 2),), (2,), "float32")}, False)}
     folder = ModelFolder(weights, {"config.json": f'{{"rate": {rate}}}'.encode()})
-    return meshcut.Job(mesh, lambda key: {"w": jnp.zeros(2)}, batch, step, model_folder=lambda: folder)
+    return meshcut.Job(
+        mesh, lambda key: {"w": jnp.zeros(2)}, batch, step, frontend=Frontend(model_folder=lambda: folder)
+    )

@@ -134,7 +134,7 @@ DEPEND_ON_THE_KERNEL = {
     "-inf": r"conv_transpose",
     "whole": r"$^",
 }
-"""The layers that docs/pytorch-operators.md lets differ at each edge. test_edges.py covers the clipped activations."""
+"""The layers that docs/pytorch.md lets differ at each edge. test_edges.py covers the clipped activations."""
 ONCE_WRONG = r"grid_sampler?(_2d)?$|multi.*margin|max_pool[12]d$|smooth_l1|ctc_loss|gamma|^linalg.(inv|solve|slogdet)$"
 
 

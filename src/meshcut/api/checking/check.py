@@ -118,7 +118,7 @@ def check_job(
 ) -> CheckResult:
     """Compiles a job that is built already, and compares it with one device. `rebuild` builds it in another process."""
     if steps is None:
-        steps = TRANSLATED_STEPS if job.original else 1
+        steps = TRANSLATED_STEPS if job.frontend.original else 1
     if steps < 0:
         raise BadInput(f"A check cannot take {steps} steps. Ask for 0 or more.")
     if virtual:

@@ -34,7 +34,7 @@ from meshcut.ir.evaluate import evaluate
 from meshcut.ir.graph import is_narrow_float
 from meshcut.ir.keys import from_stored, to_stored
 from meshcut.job import Job, named_leaves
-from meshcut.job.definition import Apart
+from meshcut.job.frontend import Apart
 from meshcut.job.user_code import user_code
 from meshcut.metrics.media import HISTOGRAM, IMAGE, kind_of
 from meshcut.runtime.launch.initial_weights import Start
@@ -148,8 +148,8 @@ class Lockstep:
             _arrays(arguments), function if number is None else self._taker(function, arguments[1], not number), result
         )
         theirs: Mapping[str, Any] = {}
-        if self._job.original and self._apart and number is not None:
-            theirs = self._job.original.run(function, arguments[0], number, self._apart)
+        if self._job.frontend.original and self._apart and number is not None:
+            theirs = self._job.frontend.original.run(function, arguments[0], number, self._apart)
         return result(), self._judge(got, stage, function, _Run(arguments, result()), theirs)
 
     def _taker(self, function: str, batch: Any, is_first: bool = False) -> str:
@@ -175,8 +175,8 @@ class Lockstep:
         # A last bit can move a value into the next bin or shade, and those leaves only report.
         leaves = [leaf for leaf, each in enumerate(expected) if kind_of(each.leaf) not in (HISTOGRAM, IMAGE)]
         expected = [expected[leaf] for leaf in leaves]
-        if self._job.original:
-            against = f"{stage} against {self._job.original.name}"
+        if self._job.frontend.original:
+            against = f"{stage} against {self._job.frontend.original.name}"
             leaves += [leaf for leaf, each in zip(leaves, expected, strict=True) if each.leaf in theirs]
             expected += [
                 replace(each, stage=against, want=theirs[each.leaf]) for each in expected if each.leaf in theirs

@@ -14,7 +14,7 @@ import jax
 from meshcut.errors import BadInput
 from meshcut.job import Job
 from meshcut.job.child import Child, Surroundings, ask_caller
-from meshcut.job.definition import Apart
+from meshcut.job.frontend import Apart
 
 _NO_COMPILER = "JAX cannot compile in a fork"
 _NOT_IN_A_FORK = (_NO_COMPILER, "Disallowed host-to-device transfer", "fork-based multiprocessing")
@@ -30,7 +30,7 @@ def running_apart(job: Job, rebuild: Callable[[], Job] | None) -> Iterator[Apart
     A fresh process calls `rebuild`. A job that has no file cannot be built again, so its process is a fork. If its
     libraries do not work in one, it runs here after all, among variables of its own.
     """
-    if not (original := job.original):
+    if not (original := job.frontend.original):
         yield None
         return
     _there.job = job
@@ -66,5 +66,5 @@ def _serve(request: Any, rebuild: Callable[[], Job] | None) -> Any:
             if not rebuild:
                 jax.monitoring.register_scalar_listener(_refuse_to_compile)
             _there.job = rebuild() if rebuild else _there.job
-            _there.loop = _there.job.original.start(ask_caller, is_alone=True)
+            _there.loop = _there.job.frontend.original.start(ask_caller, is_alone=True)
         return _there.loop(request)

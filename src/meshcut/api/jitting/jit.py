@@ -33,7 +33,7 @@ def jit(
     inline: Any = False,
     **options: Unpack[PlanOptions],
 ) -> Any:
-    """Like `jax.jit`, but Meshcut partitions the function. docs/jit.md has examples.
+    """Like `jax.jit`, but Meshcut partitions the function. docs/jax.md has examples.
 
     Args:
         function: A function of pytrees of arrays, written for one device. Without it, a decorator is returned.

@@ -27,6 +27,7 @@ from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 from meshcut.job import hashing
+from meshcut.job.calls import Arguments
 from meshcut.job.hashes import Parts
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
@@ -46,6 +47,8 @@ from meshcut.storage.kinds import refuse_url
 from meshcut.system.stop_signals import deferring_ctrl_c
 
 _OWN_BATCH: Any = object()
+_GROUPS_AHEAD = 3
+"""The workers write one group of weights while another travels and the caller unpacks a third."""
 
 
 def open(
@@ -99,7 +102,7 @@ class Run:
         self._turn, self._is_open, self._is_settled = threading.RLock(), True, True
         self._additions = driven.additions
         self._job, self._bundle = self._additions.job, self._additions.bundle
-        self._dialect = self._job.dialect or JaxDialect(self._job)
+        self._dialect = self._job.frontend.dialect or JaxDialect(self._job)
         stack.enter_context(self._dialect.opened())
         self._functions = Functions(self._additions)
         self._owed: caller.Step | None = None
@@ -155,18 +158,22 @@ class Run:
         if not callable(function):
             raise BadInput(f"run.call was given a {type(function).__name__}. Give a function of the state.")
         with self._using():
-            arguments = self._dialect.arguments(args, kwargs, title_of(function), self.steps_done)
+            result: Any = self._dialect.arguments(args, kwargs, title_of(function), self.steps_done)
+            while isinstance(result, Arguments):
+                result = result.go_on(function, self._call(function, result))
+            return result
 
-            def begin(name: str) -> Callable[[], Answer]:
-                leaves = self._additions.bundle_with(name).batch_of(name)
-                arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
-                return self._driven.begin(caller.Call(arrays, name))
+    def _call(self, function: Callable[..., Any], arguments: Arguments) -> Any:
+        def begin(name: str) -> Callable[[], Answer]:
+            leaves = self._additions.bundle_with(name).batch_of(name)
+            arrays = list(map(_copied, jax.tree.leaves(arguments.arrays), leaves))
+            return self._driven.begin(caller.Call(arrays, name))
 
-            # A call changes nothing, so the workers may begin while the function is still being looked at.
-            likely = self._functions.begin_call(function, arguments)
-            answers = {likely: begin(likely)} if likely else {}
-            found = self._functions.find(function, arguments, self.steps_done)
-            return found.results((answers.get(found.name) or begin(found.name))().arrays)
+        # A call changes nothing, so the workers may begin while the function is still being looked at.
+        likely = self._functions.begin_call(function, arguments)
+        answers = {likely: begin(likely)} if likely else {}
+        found = self._functions.find(function, arguments, self.steps_done)
+        return found.results((answers.get(found.name) or begin(found.name))().arrays)
 
     def weights(self, dtype: Any = None, only: Patterns = ()) -> Iterator[tuple[str, Any]]:
         """Yields the name and the whole tensor of each weight, with floats as `dtype`. Nothing is committed.
@@ -185,7 +192,7 @@ class Run:
             with self._using():
                 if self.steps_done != step:
                     raise BadInput(f"The run has taken a step while the weights of step {step} were being read.")
-                while unasked and len(answers) < 2:
+                while unasked and len(answers) < _GROUPS_AHEAD:
                     answers.append(self._driven.begin(caller.Call((), unasked.popleft().function)))
                 results = answers.popleft()().arrays
             for name, array in group.made_of(results):
@@ -277,8 +284,7 @@ class Run:
             identity = self._identity
             with user_code(f"running batch({step})", remedy=""), self._reading.batch(step) as made:
                 request = self._request_for(self._checked_job.batch(step))
-                if self._job.confirm_step:
-                    self._job.confirm_step(step)
+                self._job.frontend.confirm_step(step)
         except BaseException as error:
             if isinstance(error, MeshcutError) and not isinstance(error.__cause__, SystemExit):
                 unseen_errors.note(self._job.batch, step, str(error))  # Ctrl-C may take its place.

@@ -23,9 +23,10 @@ from jax.experimental import topologies
 from jax.extend.mlir import ir
 from jax.interpreters import mlir
 
-from meshcut.backends.accelerator import schedule, topology
+from meshcut.backends.accelerator import reordering, schedule, topology
 from meshcut.backends.child_compiler import STILL_BUSY, Compiler, CompilerDied
 from meshcut.backends.host.compiler import array_bytes
+from meshcut.backends.host.environment import COMPILER_MALLOC
 from meshcut.backends.jax.monitors import status  # noqa: F401  (registers the handler that a GPU's module calls)
 from meshcut.backends.mlir import operations, shape
 from meshcut.backends.xla_options import PINNED, XlaOptions, among, overlapped_if_possible
@@ -48,6 +49,7 @@ WORKSPACE_BYTES_PER_ELEMENT = 9
 _ENVIRONMENT = {
     "JAX_PLATFORMS": "cpu",
     "JAX_ENABLE_COMPILATION_CACHE": "false",
+    "GLIBC_TUNABLES": COMPILER_MALLOC,
     # The figures must depend neither on the user's flags nor on this machine's own devices.
     "XLA_FLAGS": "",
     "LIBTPU_INIT_ARGS": "",
@@ -191,6 +193,8 @@ def prepare_for(module: bytes) -> None:
     """Prepares this process to compile or load a module, although another process has lowered it."""
     if b"@mosaic_gpu" in module:  # This import tells XLA, through the environment, where those kernels' runtime is.
         importlib.import_module("jax.experimental.mosaic.gpu")
+    if reordering.MARK.encode() in module:
+        reordering.install()
 
 
 # The rest runs in the child.

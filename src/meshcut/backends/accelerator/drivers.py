@@ -58,7 +58,7 @@ def require_trainable(bundle: Bundle) -> None:
     if bundle.target.platform == "tpu" and not bundle.has_stand_ins:
         raise BadInput(
             "The job fits, but `meshcut train` cannot start workers on TPUs.\n"
-            "Call meshcut.jit from your own training loop there (docs/jit.md), or rehearse on CPUs with --stand-in."
+            "Call meshcut.jit from your own training loop there (docs/jax.md), or rehearse on CPUs with --stand-in."
         )
 
 

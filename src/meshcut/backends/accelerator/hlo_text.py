@@ -5,13 +5,16 @@ import math
 import re
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 import numpy as np
 
 ARRAY = re.compile(r"\b(pred|[a-z]+(\d+)\w*)\[([\d,]*)\]")
 _HEADER = re.compile(r"(ENTRY )?%(\S+) .*\{$")
-_INSTRUCTION = re.compile(r"\s+(?:ROOT )?%(\S+) = (.*?) ([a-z][a-z0-9-]*)\((.*?)\)(, .*)?$")
+_INSTRUCTION = re.compile(r"\s+(ROOT )?%(\S+) = (.*?) ([a-z][a-z0-9-]*)\((.*?)\)(, .*)?$")
 _NAME = re.compile(r"%([\w.-]+)")
+_OPERAND = re.compile(r"%([\w.-]+)((?:#\d+)*)")
+"""In its dumps, JAX 0.11 writes an element of a tuple as `%name#2`, with no instruction of its own."""
 
 
 @dataclass(eq=False)
@@ -23,6 +26,9 @@ class Instruction:
     opcode: str
     arguments: str
     attributes: str
+    is_root: bool = False
+    follows: list["Instruction"] = field(default_factory=list, repr=False)
+    """Its control predecessors."""
     operands: list["Instruction"] = field(default_factory=list, repr=False)
     users: list["Instruction"] = field(default_factory=list, repr=False)
 
@@ -32,7 +38,7 @@ class Instruction:
         return [(count, count * int(bits or 8) // 8) for count, bits in counts]
 
     def bytes(self) -> int:
-        return sum(size for _, size in self.arrays())
+        return array_bytes(self.shape)
 
     def dims(self) -> list[int]:
         """Returns the dimensions of the first array in the result."""
@@ -48,6 +54,11 @@ class Instruction:
         return [name for key in keys for name in self.callees(key)]
 
 
+def array_bytes(shape: str) -> int:
+    """Returns the bytes of all the arrays in a shape."""
+    return sum(math.prod(_numbers(dims)) * int(bits or 8) // 8 for _, bits, dims in ARRAY.findall(shape))
+
+
 def _numbers(text: str) -> list[int]:
     return [int(each) for each in text.split(",") if each]
 
@@ -60,12 +71,36 @@ def parse(text: str) -> dict[str, list[Instruction]]:
         if header := _HEADER.match(line):
             body, scope = computations["ENTRY" if header[1] else header[2]], {}
         elif match := _INSTRUCTION.match(line):
-            instruction = scope[match[1]] = Instruction(match[1], match[2], match[3], match[4], match[5] or "")
-            instruction.operands = [scope[name] for name in _NAME.findall(match[4]) if name in scope]
+            root, name, shape, opcode, arguments, attributes = match.groups("")
+            instruction = scope[name] = Instruction(name, shape, opcode, arguments, attributes, bool(root))
+            named = _OPERAND.findall(arguments)
+            instruction.operands = [_element(scope[name], path) for name, path in named if name in scope]
+            if "control-predecessors=" in attributes:
+                instruction.follows = [scope[name] for name in instruction.callees("control-predecessors")]
             for operand in instruction.operands:
                 operand.users.append(instruction)
             body.append(instruction)
     return dict(computations)
+
+
+def _element(whole: Instruction, path: str) -> Instruction:
+    for index in path.split("#")[1:]:
+        shape = _elements(whole.shape)[int(index)]
+        whole = Instruction(f"{whole.name}#{index}", shape, "get-tuple-element", "", f"index={index}", operands=[whole])
+    return whole
+
+
+@lru_cache(maxsize=16)
+def _elements(shape: str) -> list[str]:
+    """Returns the shapes in a tuple's shape."""
+    elements = [""]
+    for part in shape[1:-1].split(", "):
+        elements[-1] += part
+        if elements[-1].count("(") == elements[-1].count(")"):
+            elements.append("")
+        else:
+            elements[-1] += ", "
+    return [re.sub(r"/\*.*?\*/", "", each) for each in elements[:-1]]
 
 
 def group_size(collective: Instruction, devices: int) -> int:

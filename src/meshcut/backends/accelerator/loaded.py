@@ -30,6 +30,7 @@ class AcceleratorFunctions:
 
     def __init__(self, bundle: Bundle, device: LocalDevice, platform_name: str, member: Member | None = None) -> None:
         self._device, self._member, self._loads = device, member, itertools.count(1)
+        self._consumed: dict[str, int] = {}
         modules = self._modules_of(bundle)
         if "init" in modules and (shapes := nans.counted_blocks(bundle.state)):
             text, own = partial(nans.counter_module, shapes, platform_name), device.pjrt.local_devices()
@@ -62,13 +63,17 @@ class AcceleratorFunctions:
 
     def _modules_of(self, bundle: Bundle) -> dict[str, Module]:
         ranks = sorted(self._device.pjrt.devices(), key=lambda each: each.process_index)
-        for each in bundle.functions.values():
+        for name, each in bundle.functions.items():
             prepare_for(each.code)
+            self._consumed[name] = each.donated
         return {name: Module(x.code, x.code.decode, ranks, x.xla_options) for name, x in bundle.functions.items()}
 
     def call(self, name: str, blocks: Sequence[jax.Array]) -> list[jax.Array]:
         """Runs a function to its end. Results beyond its declared outputs come last."""
-        return self._device.execute(self._executables[name], list(blocks))
+        results = self._device.execute(self._executables[name], list(blocks))
+        for block in blocks[: self._consumed.get(name, 0)]:  # The module may have given up their donation.
+            block.delete()
+        return results
 
     def put(self, array: np.ndarray) -> jax.Array:
         """Copies an array to the device."""

@@ -22,6 +22,7 @@ import xxhash
 from jax.extend.mlir import ir
 from jax.interpreters import mlir
 
+from meshcut.backends.accelerator import reordering
 from meshcut.backends.accelerator.compiler import PACKAGES, compile_options
 from meshcut.backends.disk_cache import DiskCache
 from meshcut.backends.jax.coordination import NEVER_S, Group
@@ -147,4 +148,5 @@ def _kind_of_machine(client: Any) -> object:
     """Returns what must be equal for two machines to run the same code."""
     lines = Path("/proc/cpuinfo").read_text().splitlines() if client.platform == "cpu" else []
     features = next((line for line in lines if line.startswith(("flags", "Features"))), "")
-    return client.local_devices()[0].device_kind, client.platform_version, features, library_versions()
+    compiler = client.platform_version, library_versions(), reordering.identity()
+    return client.local_devices()[0].device_kind, features, compiler

@@ -7,6 +7,7 @@ device, so one worker compiles the module again, with the executable's `xla_opti
 import math
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
+from functools import partial
 from importlib import metadata
 from typing import Any
 
@@ -15,13 +16,14 @@ from jax.extend.mlir import ir
 from jax.sharding import NamedSharding
 
 from meshcut.backends import lowering, mlir
-from meshcut.backends.accelerator import compiler, schedule
+from meshcut.backends.accelerator import compiler, reordering
 from meshcut.backends.accelerator.kernels.trials import with_trials
 from meshcut.backends.executable import Bundle, Executable
 from meshcut.backends.host.memory import idle_bytes
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
 from meshcut.backends.jax import traffic
 from meshcut.backends.kernels_version import ACCELERATOR_KERNELS_VERSION
+from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.errors import BadInput
 from meshcut.hardware.target import Target
 from meshcut.system.threads import in_background
@@ -75,18 +77,25 @@ class AcceleratorPlatform:
         module = lowering.to_stablehlo(traced, self.name)
         lowering.keep_nested_slices_apart(module)
         if self.name == "cuda":
-            schedule.note_work(module)
+            reordering.mark(module, self._target, sharding.num_devices if sharding else 1)
         return Lowered(module, trials=trials)
 
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
-        # MLIR is not thread-safe, so the module is read here and not in the background.
-        text, call_targets = str(lowered.module), mlir.call_targets(lowered.module)
+        if self.name == "cuda" and not UNPIPELINED.items() <= numerics.items():
+            reordering.make_possible(lowered.module, function)
+        text = str(lowered.module)
+        compile_text = partial(compiler.compile_module, text, self._target, lowered.num_devices, numerics=numerics)
+        compiling = in_background(compile_text, "mc-compile")
+        # MLIR is not thread-safe, so the module is read here, while XLA is busy.
+        call_targets = mlir.call_targets(lowered.module)
         sent_bytes, machine_sent_bytes = traffic.figures(lowered.module, function.mesh, function.target)
         constant_bytes, workspace_bytes = _constant_bytes(lowered.module), compiler.workspace_bytes(lowered.module)
         groups = traffic.groups_of(lowered.module) if self.name == "cuda" else ()
+        with lowering.settings_for(function):
+            trials = tuple(lowered.trials)
 
         def certify() -> Executable:
-            report = compiler.compile_module(text, self._target, lowered.num_devices, numerics=numerics)
+            report = compiling.result()
             # What the compiler has refused must never look as if it fits.
             least_bytes = self._accelerator.memory_bytes if report.was_refused else 0
             return Executable(
@@ -104,7 +113,7 @@ class AcceleratorPlatform:
                 overlaps=report.overlaps,
                 replayed=dict(report.replayed),
                 groups=groups,
-                trials=lowered.trials,
+                trials=trials,
             )
 
         return in_background(certify, "mc-compile")

@@ -56,7 +56,7 @@ def note_work(module: ir.Module) -> None:
         found = [op for op in ops if op.name in _OPAQUE and op not in rounds and not _does_nothing(op)]
         found += [each for op in ops if op.name not in _OPAQUE for each in kernels(list(inside(op)))]
         for loop in rounds:
-            _note(loop, "planned_trips", 0 if found else 1)
+            note(loop, "planned_trips", 0 if found else 1)
         return found or [each for loop in rounds for each in kernels(list(inside(loop)))]
 
     def visit(parent: ir.Operation) -> None:
@@ -65,11 +65,11 @@ def note_work(module: ir.Module) -> None:
         for scope, ops in groupby(notable, _scope_of):  # An unrolled loop has each scope twice, with a report between.
             if scope:
                 for op in (sharing := kernels(list(ops))):
-                    _note(op, "planned_s", float(scope.rpartition("_")[2]) / len(sharing))
+                    note(op, "planned_s", float(scope.rpartition("_")[2]) / len(sharing))
                 continue
             for op in ops:
                 if op.name == "stablehlo.while":
-                    _note(op, "planned_trips", trips_of(op))
+                    note(op, "planned_trips", trips_of(op))
                 visit(op)
 
     with module.context:
@@ -85,11 +85,12 @@ def _does_nothing(op: ir.Operation) -> bool:
     return "call_target_name" in op.attributes and bool(_NO_KERNEL.search(str(op.attributes["call_target_name"])))
 
 
-def _note(op: ir.Operation, name: str, figure: float) -> None:
-    key = "mhlo.frontend_attributes"
+def note(op: ir.Operation, name: str, figure: float | str) -> None:
+    """Gives an operation an attribute that XLA passes through."""
+    text, key = figure if isinstance(figure, str) else f"{figure:.6g}", "mhlo.frontend_attributes"
     known: Any = op.attributes[key] if key in op.attributes else ()  # noqa: SIM401  (it has no `get`)
     attributes = {each.name: each.attr for each in known}
-    op.attributes[key] = ir.DictAttr.get(attributes | {name: ir.StringAttr.get(f"{figure:.6g}")})
+    op.attributes[key] = ir.DictAttr.get(attributes | {name: ir.StringAttr.get(text)})
 
 
 def _noted(instruction: Instruction, name: str) -> float | None:
@@ -99,55 +100,75 @@ def _noted(instruction: Instruction, name: str) -> float | None:
 
 def replay(text: str, target: Target, devices: int) -> dict[str, float]:
     """Returns the seconds of one call, in parts that add up to it: kinds of kernel, and waits for collectives."""
-    computations = hlo_text.parse(text)
+    return {kind: seconds for kind, seconds in Replay(text, target, devices).run("ENTRY").items() if seconds}
 
-    @cache
-    def run(name: str) -> Counter[str]:
-        parts, now_s, free_s = Counter[str](), 0.0, 0.0
+
+class Replay:
+    """The times of a compiled module's instructions and computations."""
+
+    def __init__(self, text: str, target: Target, devices: int) -> None:
+        self.computations, self._target, self._devices = hlo_text.parse(text), target, devices
+        self.run, self.communicates = cache(self._run), cache(self._communicates)
+
+    def _run(self, name: str) -> Counter[str]:
+        parts, now_s, free_s, latest = Counter[str](), 0.0, 0.0, WAITING
         flights: dict[Instruction, tuple[str, float]] = {}
-        for each in computations[name]:
-            started = computations[each.callees("calls")[0]][-1] if each.opcode == "async-start" else each
-            if started.opcode.removesuffix("-start") in _COLLECTIVES:
-                kind, seconds = _collective(started, target, devices)
-                free_s = max(free_s, now_s) + seconds
-                flights[each] = kind, free_s
+        for each in self.computations[name]:
+            if collective := self.collective(each):
+                latest, free_s = collective[0], max(free_s, now_s) + collective[1]
+                flights[each] = latest, free_s
                 is_awaited = each.opcode in _COLLECTIVES or '"is_sync":true' in each.attributes
-                spent = {kind: free_s - now_s} if is_awaited else {}
+                spent = Counter({latest: free_s - now_s} if is_awaited else {})
             elif each.opcode.endswith("-done") and each.operands[0] in flights:
                 kind, stop_s = flights[each.operands[0]]
-                spent = {kind: max(stop_s - now_s, 0)}
+                spent = Counter({kind: max(stop_s - now_s, 0)})
             else:
-                spent = computing(started)
+                spent = Counter({latest: max(free_s - now_s, 0)} if self.communicates(each) else {})
+                spent.update(self.computing(each))
             parts.update(spent)
-            now_s += sum(spent.values())
+            now_s += spent.total()
         return parts
 
-    def computing(each: Instruction) -> dict[str, float]:
-        planned_s = _noted(each, "planned_s") if each.opcode in ("while", "custom-call") else None
+    def _started(self, each: Instruction) -> Instruction:
+        return self.computations[each.callees("calls")[0]][-1] if each.opcode == "async-start" else each
+
+    def collective(self, each: Instruction) -> tuple[str, float] | None:
+        """Returns what a wait for the collective that an instruction starts is called, and the collective's time."""
+        is_collective = self._started(each).opcode.removesuffix("-start") in _COLLECTIVES
+        return _collective(self._started(each), self._target, self._devices) if is_collective else None
+
+    def bodies(self, each: Instruction) -> dict[str, float]:
+        """Returns the computations that a loop, a branch or a call runs, each with its trips."""
         if each.opcode == "while":
-            trips = hlo_text.trip_count(each, computations) or _noted(each, "planned_trips")
-            body = run(each.callees("body")[0])
-            if planned_s is not None:
-                return {"library kernels": planned_s}
-            return {kind: (1 if trips is None else trips) * seconds for kind, seconds in body.items()}
-        if each.opcode == "conditional":
-            branches = [dict[str, float](run(name)) for name in each.branches()]
-            return max(branches, key=lambda parts: sum(parts.values()))
-        if each.opcode == "call":
-            return dict(run(each.callees("to_apply")[0]))
+            trips = hlo_text.trip_count(each, self.computations) or _noted(each, "planned_trips")
+            return {each.callees("body")[0]: 1 if trips is None else trips}
+        names = {"conditional": each.branches, "call": lambda: each.callees("to_apply")}.get(each.opcode, list)()
+        return dict.fromkeys(names, 1)
+
+    def _communicates(self, each: Instruction) -> bool:
+        inner = (x for name, trips in self.bodies(each).items() if trips for x in self.computations[name])
+        return bool(self.collective(each)) or any(map(self.communicates, inner))
+
+    def computing(self, each: Instruction) -> dict[str, float]:
+        """Returns the parts of the time for which an instruction holds the kernels' stream."""
+        each, target = self._started(each), self._target
+        planned_s = _noted(each, "planned_s") if each.opcode in ("while", "custom-call") else None
+        if each.opcode == "while" and planned_s is not None:
+            return {"library kernels": planned_s}
+        if bodies := self.bodies(each):
+            name = max(bodies, key=lambda name: self.run(name).total())
+            return {kind: bodies[name] * seconds for kind, seconds in self.run(name).items()}
         if each.opcode == "fusion":
-            body_of = computations[each.callees("calls")[0]]
-            if any(inner.opcode == "custom-call" for inner in body_of):
-                return dict(run(each.callees("calls")[0]))
-            return {"other kernels": fusion_bytes(body_of) / target.memory_bytes_per_s + KERNEL_S}
+            body = self.computations[each.callees("calls")[0]]
+            if any(inner.opcode == "custom-call" for inner in body):
+                return dict(self.run(each.callees("calls")[0]))
+            return {"other kernels": fusion_bytes(body) / target.memory_bytes_per_s + KERNEL_S}
         if each.opcode not in _KERNELS or _NO_KERNEL.search(each.attributes.partition("metadata=")[0]):
             return {}
         moved_bytes = sum(array.bytes() for array in (each, *each.operands))
         work_s = planned_s or target.seconds(_matmul_work(each))
         kind = "library kernels" if planned_s else "matmuls" if work_s else "other kernels"
         return {kind: max(work_s, moved_bytes / target.memory_bytes_per_s) + KERNEL_S}
-
-    return {kind: seconds for kind, seconds in run("ENTRY").items() if seconds}
 
 
 def _matmul_work(call: Instruction) -> Work:

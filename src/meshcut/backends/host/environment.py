@@ -10,7 +10,7 @@ COMPILER_FLAGS = (
     "--xla_cpu_scheduler_type=CPU_SCHEDULER_TYPE_MEMORY_OPTIMIZED",
 )
 
-_COMPILER_MALLOC = ":".join(
+COMPILER_MALLOC = ":".join(
     f"glibc.malloc.{setting}" for setting in ("hugetlb=1", "top_pad=0x4000000", "mxfast=0", "tcache_count=4096")
 )
 """Settings that speed up XLA's passes, which follow pointers among millions of small objects.
@@ -34,4 +34,4 @@ def worker_environment() -> dict[str, str]:
 def compiler_environment(*extra_flags: str) -> dict[str, str]:
     """Returns the variables for the process in which XLA compiles. They replace the user's own `XLA_FLAGS`."""
     flags = " ".join([*COMPILER_FLAGS, *extra_flags])
-    return worker_environment() | {"XLA_FLAGS": flags, "GLIBC_TUNABLES": _COMPILER_MALLOC}
+    return worker_environment() | {"XLA_FLAGS": flags, "GLIBC_TUNABLES": COMPILER_MALLOC}

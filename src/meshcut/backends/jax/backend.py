@@ -9,6 +9,7 @@ from meshcut.backends.executable import Executable
 from meshcut.backends.interface import DeviceFunction, DeviceSetup, HeldBytes, MemoryBounds, Numerics, Platform
 from meshcut.backends.jax.device import XlaDevice
 from meshcut.backends.jax.runner import DriverFor
+from meshcut.backends.kernels_version import revision_of
 from meshcut.hardware.target import Target
 from meshcut.sharding import Mesh
 from meshcut.system.threads import in_background
@@ -29,7 +30,8 @@ class XlaBackend:
         from meshcut.backends.jax.traffic import figures
 
         self.platform.warm_up(numerics, 1)
-        lowered = lower(function, self.platform)
+        with revision_of(numerics):
+            lowered = lower(function, self.platform)
         if self.platform.name != "cpu" or function.mesh.size == 1:
             return self.platform.compile(lowered, function, numerics)
         # It is quick, and waiting for it saves starting another compiler.

@@ -113,6 +113,9 @@ class XlaDevice:
         self._bundle, self._driver = bundle, self._driver_for(bundle)
         self._driver.check(self._setup.slots or 1)
 
+    def prepare(self, rank: int) -> None:
+        """Does nothing, because even loading the code needs the group."""
+
     def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
         with self._changed:
             self._fault, self._generation = None, generation
@@ -146,17 +149,19 @@ class XlaDevice:
         self._runner = Runner(self._bundle, self._run("load", lambda: self._driver.load(client), COMPILE_TIMEOUT_S))
         self._client = client
 
-    def leave(self) -> bool:
+    def leave(self) -> str | None:
         """Nothing interrupts the making of a group, or NCCL. And a thread that is paused may outlive its client."""
         monitors, self._monitors = self._monitors, None
-        if not (monitors and self._client) or self._bundle.target.accelerator or monitors.threads.sample(math.inf):
-            return False
-        if self._fault and self._fault.kind is FaultKind.HANG:
-            return False
+        if not (monitors and self._client) or self._bundle.target.accelerator:
+            return "its call cannot be interrupted"
+        if (self._fault and self._fault.kind is FaultKind.HANG) or monitors.threads.stays_paused(LEAVE_WITHIN_S):
+            return "one of its threads is paused or blocked"
         _halt_kernels(True)
         _gloo.cut()
         closing = self._thread.submit(self._close)
-        return bool(wait([closing], LEAVE_WITHIN_S).done) and closing.exception() is None
+        if not wait([closing], LEAVE_WITHIN_S).done:
+            return f"its clients did not close in {LEAVE_WITHIN_S:g} s"
+        return f"its clients failed to close: {closing.exception()!r}" if closing.exception() else None
 
     def _close(self) -> None:
         """Ends the generation's clients and all that serves them, on XLA's calling thread once that is free."""

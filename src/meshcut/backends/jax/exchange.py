@@ -122,7 +122,7 @@ def _rounds(pieces: collective_plan.Pieces, mesh: Mesh) -> list[collective_plan.
         sending[from_device] |= free
         receiving[to_device] |= free
         rows[free].append(row)
-    return [pieces[np.array(chosen)] for _, chosen in sorted(rows.items())]
+    return [pieces.take(np.array(chosen)) for _, chosen in sorted(rows.items())]
 
 
 def _starts(transfer: Transfer, mesh: Mesh) -> collective_plan.Ints:

@@ -64,7 +64,7 @@ def _guarded_collectives(group: Group) -> Any:
     except RuntimeError as error:  # The machine has lost its address, or cannot look up its name.
         raise ConnectionError(f"Gloo cannot use the address {group.own_host}: {error}") from None
 
-    async def hand_over(connection: Proven) -> None:
+    async def pass_to_gloo(connection: Proven) -> None:
         with connection:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, SEQUENCE_NUMBER_BYTES)
             await readable(connection)
@@ -76,7 +76,7 @@ def _guarded_collectives(group: Group) -> Any:
         port = socket.socket(fileno=_gloo.port())
         group.cleanup.enter_context(port)
         group.cleanup.enter_context(to_gloo)
-        group.cleanup.callback(start_gate(port, _key_of(port.getsockname(), group.key), hand_over))
+        group.cleanup.callback(start_gate(port, _key_of(port.getsockname(), group.key), pass_to_gloo))
         group.cleanup.callback(to_gloo.recv, 1)  # This returns once Gloo is gone, and so uses no array any more.
     elif not trusts_network():
         raise BadInput(

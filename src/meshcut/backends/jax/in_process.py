@@ -92,11 +92,12 @@ class InProcessBackend:
         jitted, device = jax.jit(whole, **options), None if convention.commits else self.mesh.devices.item()
         with lowering.settings_for(function), jax.default_device(device):
             lower = partial(jitted.lower, *convention.arguments)
-            lowered, trials = lent.with_trials(lower) if lent else (lower(), ())
+            lowered, due = lent.with_trials(lower) if lent else (lower(), ())
+            trials = tuple(due)
         keep_apart = lowering.keep_nested_slices_apart if function.target.accelerator else lowering.keep_slices_apart
         module = cast(ir.Module, lowered.compiler_ir("stablehlo"))
         lowering.avoid_empty_operands(module)
-        workspace_bytes = lent.rewrite(module) if lent else 0
+        workspace_bytes = lent.rewrite(module, function) if lent else 0
         keep_apart(module)
         # Several searches may share this backend, and arrive at the same program.
         code = hashlib.sha256(f"{module} {in_shardings} {out_shardings} {numerics}".encode()).digest()

@@ -33,6 +33,8 @@ MOST_UNROLLED_TERMS = 8
 """Up to this many terms, as from the devices of a machine, are added one by one. More would be slow to compile."""
 SHORTEST_ROW, LONGEST_ROW = 32, 4096
 """The words in one row of a checksum. Each row's sum is stored, and a GPU gives each row one block of threads."""
+LARGE_MESSAGE_BYTES = 32 << 20
+"""On an accelerator, an exchange of this size has its checksums taken before its result is used."""
 
 
 class Primitives:
@@ -130,10 +132,23 @@ class CheckedPrimitives(Primitives):
         received = self._run(move, sent)
         given_sum = _checksum(sent, piece)
         credit, received_sum = sends * given_sum, _checksum(received, piece)
+        if not self._is_on_cpu and _is_large_exchange(sent, received):
+            # XLA would take the checksums last, several layers' at once, and hold every message until then.
+            received, credit, received_sum = lax.optimization_barrier((received, credit, received_sum))
         self.balance += credit - receives * received_sum
         if self._note:
             self._note(jnp.where(sends != 0, given_sum, 0), received_sum)
         return received if as_it_is else _from_unsigned(received, block.dtype)
+
+
+def _is_large_exchange(sent: jax.Array, received: jax.Array) -> bool:
+    """Returns whether a message is worth freeing early. A gather sends little, and a scatter is checked as it adds."""
+    is_large = sent.size * sent.dtype.itemsize >= LARGE_MESSAGE_BYTES
+    return is_large and sent.size == received.size and not _is_stack(received)
+
+
+def _is_stack(words: jax.Array) -> bool:
+    return words.ndim == 3 and words.shape[1] == 1
 
 
 def as_bits(move: Collective, block: jax.Array) -> jax.Array:
@@ -167,8 +182,7 @@ def _checksum(pieces: jax.Array, piece: Sequence[int]) -> jax.Array:
 
 def _add_words(words: jax.Array) -> jax.Array:
     """Sums all the words. A scatter's message is summed across its stack first, so XLA fuses that with `add`."""
-    is_stack = words.ndim == 3 and words.shape[1] == 1
-    if is_stack and words.size and (length := math.gcd(words.shape[-1], LONGEST_ROW)) >= SHORTEST_ROW:
+    if _is_stack(words) and words.size and (length := math.gcd(words.shape[-1], LONGEST_ROW)) >= SHORTEST_ROW:
         words = lax.optimization_barrier(_add_rows(words).reshape(-1, length).sum(1, dtype=np.uint32))
     return words.sum(dtype=np.uint32)
 

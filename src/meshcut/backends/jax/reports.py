@@ -18,6 +18,7 @@ import jax
 
 from meshcut.backends.jax.monitors.status import Status
 from meshcut.backends.jax.transfers import ShardMapCollectives, Token
+from meshcut.backends.kernels_version import revision
 from meshcut.hardware.target import Target, WorkKind
 from meshcut.planner.cost import transfer_seconds
 from meshcut.rules.registry import has_built_in_rule
@@ -60,6 +61,7 @@ class Reports:
     def __init__(self, collectives: ShardMapCollectives, target: Target, platform_name: str) -> None:
         self._collectives, self._target = collectives, target
         self._is_on_cpu = platform_name == "cpu"
+        self._spares_fusions = not target.accelerator and revision.get() >= 1
         self._rates = Target() if self._is_on_cpu and target.accelerator else target
 
     def points(self, program: Program) -> dict[Instruction, Point]:
@@ -67,20 +69,25 @@ class Reports:
         self._place(program.main, points, compares_first=False)
         if self._target.accelerator:
             return points
-        # The kernel shows whether a CPU is computing, so its loops need not report in every trip.
-        return {each: point for each, point in points.items() if point.compares or point.is_pinned}
+        # The kernel shows whether a CPU is computing, so it reports only to compare. Each report would split a fusion.
+        if not self._spares_fusions:
+            return {each: point for each, point in points.items() if point.compares or point.is_pinned}
+        return {each: point._replace(may_overrun=False) for each, point in points.items() if point.compares}
 
     def report(self, token: Token, point: Point, blocks: Sequence[jax.Array]) -> tuple[Token, list[jax.Array]]:
         ordering = self._collectives.ordering
         token = self._collectives.compare(token) if point.compares else token
-        is_pinned, ready, words = point.is_pinned and blocks, token.ready, token.status
+        ready, words, blocks = token.ready, token.status, list(blocks)
+        is_pinned, at = point.is_pinned and blocks, len(blocks) - 1
+        if is_pinned and self._spares_fusions:  # XLA copies the block that waits, and a comparison may be early.
+            at = min(range(len(blocks)), key=lambda position: blocks[position].size)
         if is_pinned:
-            ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
+            ready, (words, blocks[at]) = ordering.together(ready, [words, blocks[at]])
         status = Status(*words)._replace(may_overrun=point.may_overrun)
         words = status._replace(is_computing=self._is_on_cpu).posted()
         if is_pinned:
-            ready, (words, *blocks) = ordering.together(ready, [words, *blocks])
-        return token._replace(ready=ready, status=words), list(blocks)
+            ready, (words, blocks[at]) = ordering.together(ready, [words, blocks[at]])
+        return token._replace(ready=ready, status=words), blocks
 
     def _place(
         self, body: Body, points: dict[Instruction, Point], compares_first: bool, is_beside_messages: bool = False
@@ -100,6 +107,10 @@ class Reports:
             is_due = unreported_s + whole_s > REPORT_S or (may_overrun and reporter is None)
             always_compares = self._target.accelerator is not None
             compares = unchecked_s is not None and (is_due if always_compares else unchecked_s + whole_s > COMPARE_S)
+            if self._spares_fusions and isinstance(instruction, Compute) and instruction.op.name == "transpose":
+                compares = (
+                    False  # It is part of a matmul, unless a report comes between them. So the next one compares.
+                )
             if position == 0:
                 points[instruction] = Point(compares_first, whole_s > REPORT_S)
             elif compares or (is_due and instruction.operands):

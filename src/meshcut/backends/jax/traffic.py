@@ -98,13 +98,13 @@ def _pairs(permute: ir.Operation) -> np.ndarray:
     return np.array(ir.DenseIntElementsAttr(permute.attributes["source_target_pairs"])).reshape(-1, 2)
 
 
-def trips_of(loop: ir.Operation) -> int:
+def trips_of(loop: ir.Operation) -> float:
     """Returns the trips that `emit` wrote in a `while`'s name, or the length of a scan.
 
     A scan's test is `counter < length`, with a counter that starts at a constant.
     """
-    if named := re.search(r'trips=(\d+)/while"', str(loop.location)):
-        return int(named[1])
+    if named := re.search(r'trips=([\d.]+)/while"', str(loop.location)):
+        return float(named[1])
     test = loop.regions[0].blocks[0]
     comparison = mlir.producer(mlir.returned(test)[0], "stablehlo.compare")
     if comparison is None or "LT" not in str(comparison.attributes["comparison_direction"]):

@@ -88,11 +88,11 @@ class ShardMapCollectives:
     def rank(self) -> jax.Array:
         return lax.axis_index(axes.all_names(self.mesh))
 
-    def kernel(self, primitive: str) -> Callable[..., jax.Array] | None:
+    def kernel(self, primitive: str) -> Callable[..., Any] | None:
         """XLA's own kernels serve every primitive. But on CPUs, it drops an optimization barrier before it fuses."""
         if primitive == "materialize" and self._platform_name == "cpu":
             return self._materialize
-        return self.kernels.get(primitive)
+        return _with_own_balance if primitive == "with_own_balance" else self.kernels.get(primitive)
 
     def _materialize(self, block: jax.Array) -> jax.Array:
         """Makes XLA store a block, as the carry of a loop that makes no trips for a reason that XLA does not see."""
@@ -193,6 +193,12 @@ class ShardMapCollectives:
         if kind is Kind.PERMUTE:
             return collectives.permute(primitives, transfer, block)
         return exchange(primitives, transfer, block, self.rank())
+
+
+def _with_own_balance(loop: Callable[[Token], tuple[Token, T]], token: Token) -> tuple[Token, T]:
+    """Runs a loop that makes no comparison. If it carried the balance, it would wait for all the messages in flight."""
+    after, results = loop(token._replace(balance=jnp.zeros_like(token.balance)))
+    return after._replace(balance=after.balance + token.balance), results
 
 
 @dataclass

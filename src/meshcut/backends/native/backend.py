@@ -5,6 +5,7 @@ from concurrent.futures import Future
 
 from meshcut.backends.executable import Executable
 from meshcut.backends.interface import DeviceFunction, DeviceSetup, HeldBytes, MemoryBounds, Numerics
+from meshcut.backends.kernels_version import revision_of
 from meshcut.backends.native.device import CpuDevice
 from meshcut.backends.native.platform import PinnedCpuPlatform
 from meshcut.backends.native.transport.message_plan import buffer_bytes, table_bytes
@@ -22,7 +23,8 @@ class CpuBackend:
         from meshcut.backends.native.build import lower  # It imports most of the compiler, which workers do not need.
 
         self.platform.warm_up(numerics, 1)
-        return self.platform.compile(lower(function, self.platform), function, numerics)
+        with revision_of(numerics):
+            return self.platform.compile(lower(function, self.platform), function, numerics)
 
     def memory(self, functions: Mapping[str, Executable], mesh: Mesh, target: Target, held: HeldBytes) -> MemoryBounds:
         """Adds the transport's message buffers, which serve all the functions, and its plans, which count as code."""

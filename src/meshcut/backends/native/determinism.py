@@ -1,8 +1,8 @@
 """Pins everything besides the program that decides a run's bits, so that different machines compute the same ones.
 
 A run records its numerics: the instruction set, and the versions of the libraries that compute. Every worker compares
-them with its own. Matmuls need only a version number, because Meshcut's kernel sums in the same order on every
-instruction set. This module does not import JAX, because workers need their environment before they do.
+them with its own. Matmuls need only a version number and the order of bfloat16's sums, which Meshcut's kernel follows
+on every instruction set. This module does not import JAX, because workers need their environment before they do.
 """
 
 import ctypes
@@ -16,7 +16,7 @@ from importlib import metadata
 from pathlib import Path
 
 from meshcut.backends.host import environment
-from meshcut.backends.kernels_version import KERNELS_VERSION
+from meshcut.backends.kernels_version import KERNELS_VERSION, REVISION
 from meshcut.errors import BadInput
 
 _AVX2 = {"avx2", "fma", "f16c", "bmi2", "movbe"}
@@ -33,7 +33,18 @@ def detect() -> dict[str, str]:
     limit, known = os.environ.get(MAX_ISA_VARIABLE), _instruction_sets()
     if limit and limit not in _CPU_FLAGS:
         raise BadInput(f"{MAX_ISA_VARIABLE} is {limit!r}. Set it to {' or '.join(_CPU_FLAGS)}, or unset it.")
-    return {"isa": limit if limit and limit in known else known[0], **_libraries()}
+    grouped = {"bf16": "grouped"} if "amx_bf16" in processor_flags() and not limit else {}
+    return {
+        "isa": limit if limit and limit in known else known[0],
+        "revision": str(REVISION),
+        **grouped,
+        **_libraries(),
+    }
+
+
+def groups_bf16(numerics: Mapping[str, str]) -> bool:
+    """Returns whether bfloat16 matmuls sum in the order of Intel's matrix unit, which any processor can follow."""
+    return numerics.get("bf16") == "grouped"
 
 
 def differences(numerics: Mapping[str, str], extensions: Iterable[str] = ()) -> list[str]:
@@ -43,6 +54,10 @@ def differences(numerics: Mapping[str, str], extensions: Iterable[str] = ()) -> 
         for name, here in _libraries().items()
         if numerics.get(name) != here
     ]
+    if numerics.get("revision", "0") not in map(str, range(REVISION + 1)):
+        problems.append(f"the kernels' revision is {REVISION} here, and the run has {numerics['revision']}")
+    if "bf16" in numerics and not groups_bf16(numerics):
+        problems.append(f"the run sums bfloat16 in an order that this version lacks: {numerics['bf16']}")
     if numerics["isa"] not in _instruction_sets():
         problems.append(f"the run's code needs {numerics['isa']}, and this processor has {_instruction_sets()[0]}")
     elif missing := sorted(set(extensions) - processor_flags()):

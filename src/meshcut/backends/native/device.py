@@ -94,11 +94,14 @@ class CpuDevice:
         self._runner = Runner(bundle, self.transport, self._platform)
         self._planned_rank = None
 
-    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
-        _kernels.set_halted(False)
+    def prepare(self, rank: int) -> None:
         if rank != self._planned_rank:
             self.transport.load(self._bundle, rank)
             self._runner.rank = self._planned_rank = rank
+
+    def connect(self, run: str, generation: int, rank: int, endpoints: Sequence[bytes], slot: int) -> None:
+        _kernels.set_halted(False)
+        self.prepare(rank)
         peers = list(map(msgspec.msgpack.Decoder(WorkerAddress).decode, endpoints))
         timeout_s = self._connect_timeout_s * 2 ** min(self._failed_connects, MAX_CONNECT_DOUBLINGS)
         self._failed_connects += 1
@@ -114,8 +117,8 @@ class CpuDevice:
     def drop(self, names: Collection[str]) -> None:
         self._runner.functions.drop(names)
 
-    def leave(self) -> bool:
-        return True
+    def leave(self) -> str | None:
+        return None
 
     def call(self, function: str, blocks: Sequence[Block]) -> list[Block]:
         return self._runner.call(function, blocks)

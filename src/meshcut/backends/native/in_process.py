@@ -7,7 +7,8 @@ from jax.extend.mlir import ir
 
 from meshcut import _kernels
 from meshcut.backends import mlir
-from meshcut.backends.native import attention, kernels
+from meshcut.backends.interface import DeviceFunction
+from meshcut.backends.native import attention, determinism, kernels
 from meshcut.backends.native.hlo import bf16, matmul, ordering
 from meshcut.hardware.target import Target
 
@@ -27,11 +28,12 @@ class InProcessKernels:
     def with_trials(self, lower: Callable[[], Any]) -> tuple[Any, tuple[()]]:
         return lower(), ()
 
-    def rewrite(self, module: ir.Module) -> int:
+    def rewrite(self, module: ir.Module, function: DeviceFunction) -> int:
         with module.context, ir.Location.unknown():
             matmul.replace_dots(module, FEWEST_MULTIPLIES)
             if kernels.USING_THE_WORKSPACE.isdisjoint(mlir.call_targets(module)):
                 return 0
             ordering.chain_calls(module)
             bf16.move_as_integers(module)
+        kernels.set_order_of_sums(module, determinism.detect())
         return int(_kernels.WORKSPACE_BYTES)

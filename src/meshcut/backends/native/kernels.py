@@ -6,9 +6,12 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 import numpy as np
+from jax.extend.mlir import ir
 
 from meshcut import _kernels
-from meshcut.backends.native import attention, sorting
+from meshcut.backends import mlir
+from meshcut.backends.interface import Numerics
+from meshcut.backends.native import attention, determinism, sorting
 from meshcut.backends.native.contraction import Axis, Strided, count, dense_strides, dot_contraction
 from meshcut.backends.native.hlo.ordering import placeholder
 from meshcut.ir.settings import LONG_DIMENSION
@@ -17,10 +20,23 @@ from meshcut.jax_compat import unrolled_threefry
 for _name, _handler in _kernels.handlers().items():
     jax.ffi.register_ffi_target(_name, _handler, platform="cpu")
 
-USING_THE_WORKSPACE = {"meshcut_attend", "meshcut_contract", "meshcut_ragged_contract", "meshcut_transpose"}
+_MULTIPLYING = {"meshcut_attend", "meshcut_contract", "meshcut_ragged_contract"}
+USING_THE_WORKSPACE = {*_MULTIPLYING, "meshcut_transpose"}
 """The kernels that pack their operands into a workspace of `_kernels.WORKSPACE_BYTES`."""
 MAX_STORED_COUNTERS = 1 << 18
 _RAGGED_DTYPES = ("float16", "bfloat16", "float32", "float64", "int32", "int64")
+
+
+def set_order_of_sums(module: ir.Module, numerics: Numerics) -> None:
+    """Tells each call that multiplies in which of the two orders of native/cpu_kernels/gemm.h it sums bfloat16."""
+    with module.context:
+        grouped = ir.BoolAttr.get(determinism.groups_bf16(numerics))
+        for call in mlir.operations(module, "stablehlo.custom_call"):
+            if mlir.call_target(call) in _MULTIPLYING:
+                key = "mhlo.backend_config" if "mhlo.backend_config" in call.attributes else "backend_config"
+                given = ir.DictAttr(call.attributes[key])
+                attributes = {given[at].name: given[at].attr for at in range(len(given))}
+                call.attributes[key] = ir.DictAttr.get(attributes | {"grouped": grouped})
 
 
 def ragged_dot_general(lhs: jax.Array, rhs: jax.Array, sizes: jax.Array, **params: Any) -> jax.Array:

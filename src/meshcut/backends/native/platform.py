@@ -1,11 +1,13 @@
 """The `Platform` for CPUs with Meshcut's own kernels, allocator and pinned numerics."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any
 
+import jax
 import msgspec
 from jax.extend.mlir import ir
+from jax.sharding import NamedSharding
 
 from meshcut import _kernels
 from meshcut.backends import mlir
@@ -14,6 +16,7 @@ from meshcut.backends.host.compiler import Code
 from meshcut.backends.host.platform import HostPlatform
 from meshcut.backends.interface import DeviceFunction, HeldBytes, Lowered, MemoryBounds, Numerics, RefusalHandler
 from meshcut.backends.native import attention, determinism, extensions, hlo, kernels, patches
+from meshcut.backends.native.hlo import writes
 
 
 class PinnedCpuPlatform(HostPlatform):
@@ -54,10 +57,22 @@ class PinnedCpuPlatform(HostPlatform):
     def rewrite(self, module: ir.Module) -> None:
         hlo.rewrite(module)
 
+    def lower(
+        self,
+        function: Callable[..., Sequence[jax.Array]],
+        arguments: Sequence[jax.ShapeDtypeStruct],
+        donated: int,
+        sharding: NamedSharding | None = None,
+    ) -> Lowered:
+        lowered = super().lower(function, arguments, donated, sharding)
+        vouched = writes.tell_of_harmless_writes(lowered.module, donated)
+        return lowered._replace(vouched=vouched, passed_on=writes.drop_passed_on(lowered.module, donated))
+
     def compile(self, lowered: Lowered, function: DeviceFunction, numerics: Numerics) -> Future[Executable]:
         """Drops the source lines first. They would be shipped and loaded with the code, where nothing reads them."""
         with lowered.module.context:
             mlir.run_pass(lowered.module, "strip-debuginfo")
+        kernels.set_order_of_sums(lowered.module, numerics)
         return super().compile(lowered, function, numerics)
 
     def compiler_environment(self, numerics: Numerics) -> dict[str, str]:

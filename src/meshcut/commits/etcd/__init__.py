@@ -7,8 +7,8 @@ operated by `meshcut.deploy.etcd`. Nothing imports this package until etcd is as
 from meshcut.errors import BadInput
 
 try:
-    import etcd3gw  # noqa: F401
-    import google.protobuf  # noqa: F401
-    import google_crc32c  # noqa: F401
+    import etcd3gw
+    import google.protobuf
+    import google_crc32c
 except ModuleNotFoundError as missing:
     raise BadInput(f"Using etcd needs {missing.name}, which is missing. Run: pip install 'meshcut[etcd]'") from None

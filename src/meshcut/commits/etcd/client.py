@@ -25,6 +25,7 @@ from meshcut.commits.log import entries
 from meshcut.errors import BadInput
 from meshcut.rpc import Address
 from meshcut.rpc.trust import HOW_TO_TRUST, trusts_network
+from meshcut.support.contexts import setting
 
 REQUEST_TIMEOUT_S = 2.0
 RETRY_FOR_S = 8.0
@@ -59,11 +60,8 @@ class WrongCredentials(LogUnavailable):
 @contextlib.contextmanager
 def outlasting_outages(on_outage: Callable[[LogUnavailable], None]) -> Iterator[None]:
     """Has this thread's requests retried for as long as etcd is away. Each that is overdue calls `on_outage` once."""
-    token = _on_outage.set(on_outage)
-    try:
+    with setting(_on_outage, on_outage):
         yield
-    finally:
-        _on_outage.reset(token)
 
 
 class _Stored(msgspec.Struct):

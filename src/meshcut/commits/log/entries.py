@@ -8,7 +8,7 @@ import msgspec
 import xxhash
 
 from meshcut.commits.log import upgrade
-from meshcut.commits.records import Audit, Bar, Commit, Milestones, Nan, Placement, Run, Save
+from meshcut.commits.records import Bar, Commit, Milestones, Nan, Placement, Recheck, Run, Save
 from meshcut.errors import BadInput
 
 FORMAT = 4
@@ -79,8 +79,8 @@ class LeaderHeartbeat(msgspec.Struct, frozen=True, tag="heartbeat"):
     """The body of an entry that changes nothing, and only shows a rival that the leader is alive."""
 
 
-class AuditProgress(msgspec.Struct, frozen=True, tag="audit"):
-    """The body of an entry that changes only the head's `audit`."""
+class RecheckProgress(msgspec.Struct, frozen=True, tag="audit"):
+    """The body of an entry that changes only the head's `recheck`."""
 
 
 class BarsChanged(msgspec.Struct, frozen=True, tag="bars"):
@@ -131,7 +131,7 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     """The entry in which the run last went back to a step, or proposed to if that took two."""
     rewritten: tuple[tuple[int, int], ...] = ()
     """For each record of the run that was found damaged, its entry and the one that holds it now."""
-    audit: Audit | None = None
+    recheck: Recheck | None = msgspec.field(default=None, name="audit")
     bases: tuple[Save, ...] = ()
     """The bases of `oldest`, and of the commits that are set aside. A later commit has no other before `oldest`."""
     milestone_bases: tuple[Save, ...] = ()
@@ -149,7 +149,7 @@ Body = (
     | Nan
     | Rollback
     | LeaderHeartbeat
-    | AuditProgress
+    | RecheckProgress
     | Retirement
     | BarsChanged
     | End
@@ -264,7 +264,7 @@ def _is_consistent(entry: Entry) -> bool:
 
 def _pointers(head: Head) -> tuple[int | None, ...]:
     listed = head.milestone_at, *(at for at, _ in (*head.protected, *head.older)), *(at for _, at in head.rewritten)
-    listed += tuple(at for at, _ in head.audit.held) if head.audit else ()
+    listed += tuple(at for at, _ in head.recheck.held) if head.recheck else ()
     return head.run_at, head.placement_at, head.latest_at, head.skipped_at, head.went_back_at, head.ended_at, *listed
 
 

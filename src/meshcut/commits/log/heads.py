@@ -22,7 +22,7 @@ def retained(head: Head) -> Retained:
 
 def set_aside(head: Head) -> list[tuple[int, Save]]:
     """Returns the entry and the save of each commit that is kept however old it is, oldest first."""
-    return sorted({*head.protected, *head.older, *(head.audit.held if head.audit else ())})
+    return sorted({*head.protected, *head.older, *(head.recheck.held if head.recheck else ())})
 
 
 def after_rollback(head: Head) -> Head:

@@ -32,13 +32,13 @@ from meshcut.commits.log.entries import Body, Entry, EntryStore, Head, NewGenera
 from meshcut.commits.log.files import FileLog
 from meshcut.commits.log.reader import LogReader, keeping_up
 from meshcut.commits.records import (
-    Audit,
     Bar,
     Commit,
     Machine,
     Nan,
     NanCounts,
     Placement,
+    Recheck,
     Run,
     Save,
 )
@@ -207,14 +207,14 @@ class CommitLog(LogReader):
         """Replaces the list of machines that are barred for computing wrongly."""
         self._append(lambda: (replace(self._head, bars=bars), entries.BarsChanged()))
 
-    def record_audit(self, audit: Audit, holds_latest: bool = False) -> None:
-        """Replaces the audit. With `holds_latest` it holds the latest commit too."""
+    def record_recheck(self, recheck: Recheck, holds_latest: bool = False) -> None:
+        """Replaces the recheck. With `holds_latest` it holds the latest commit too."""
 
         def entry() -> tuple[Head, Body]:
-            head, held = self._head, audit.held
+            head, held = self._head, recheck.held
             if holds_latest and head.latest_at is not None and head.latest:
                 held = tuple(sorted({*held, (head.latest_at, head.latest)}))
-            return replace(head, audit=replace(audit, held=held)), entries.AuditProgress()
+            return replace(head, recheck=replace(recheck, held=held)), entries.RecheckProgress()
 
         self._append(entry)
 
@@ -425,10 +425,10 @@ class CommitLog(LogReader):
 
     def _rolled_back(self, head: Head, step: int) -> Head:
         """Returns the head with `step` as its latest commit. Step 0 has none, so that the state is made afresh."""
-        if head.audit:  # What it has checked may be given up, so it only holds its commits for the next one.
-            held = tuple(each for each in head.audit.held if each[1].step <= step)
-            failure = head.audit.failure if held and held[0][1].step < step else ""
-            head = replace(head, audit=Audit(0, held=held, failure=failure))
+        if head.recheck:  # What it has checked may be given up, so it only holds its commits for the next one.
+            held = tuple(each for each in head.recheck.held if each[1].step <= step)
+            failure = head.recheck.failure if held and held[0][1].step < step else ""
+            head = replace(head, recheck=Recheck(0, held=held, failure=failure))
         if step == 0:
             head = replace(head, older=(), milestone_at=None, milestones=(), milestone_bases=(), bases=())
             return replace(

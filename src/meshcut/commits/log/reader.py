@@ -9,11 +9,11 @@ from typing import Concatenate, ParamSpec, Self, TypeVar
 
 from msgspec.structs import replace
 
-from meshcut.commits.failures import USE_AN_EARLIER_STEP, Compacted, Damaged
-from meshcut.commits.log import compaction, entries, heads
-from meshcut.commits.log.entries import Body, Entry, EntryStore, Head, NewGeneration, Rollback, RunPart
+from meshcut.commits.failures import Compacted, Damaged
+from meshcut.commits.log import entries, heads
+from meshcut.commits.log.entries import Entry, EntryStore, Head, NewGeneration, Rollback, RunPart
+from meshcut.commits.log.entry_cache import EntryCache
 from meshcut.commits.records import (
-    Audit,
     Bar,
     Checkpoint,
     Commit,
@@ -21,17 +21,13 @@ from meshcut.commits.records import (
     LogExtent,
     Machine,
     Placement,
+    Recheck,
     Retained,
     Run,
     Save,
 )
 from meshcut.errors import BadInput
 
-CACHED_ENTRIES = 64
-MAX_SKIPPED_ENTRIES = 10_000
-"""The limit on damaged entries to look past, since a stray file can make a log seem a billion entries long."""
-
-B = TypeVar("B", bound=Body)
 L = TypeVar("L", bound="LogReader")
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -55,7 +51,7 @@ def keeping_up(method: Callable[Concatenate[L, P], T]) -> Callable[Concatenate[L
     return run
 
 
-class LogReader:
+class LogReader(EntryCache):
     """Shows a commit log as of the last `refresh`. Only one thread may use it at a time.
 
     With `skip_damaged` it looks past damaged entries, which is for a user who has named a step to go back to. Given a
@@ -65,21 +61,13 @@ class LogReader:
     def __init__(
         self, entry_store: EntryStore, *, skip_damaged: bool = False, etcd_name: str | None = None, run_id: str = ""
     ) -> None:
-        self.answers = 0
-        """It grows as the store answers requests, which shows another thread that slow work is not stuck."""
-        self._entry_store = entry_store
+        super().__init__(entry_store, run_id)
         self._etcd_name = etcd_name
         self._skip_damaged = skip_damaged
-        self._head = Head(run_id=run_id)
         self._head_entry = (0, "")
         """The index and the writer of the last intact entry."""
-        self._length = 0
-        self._newest_at = -1
-        """The index of the newest entry that a `refresh` has found, even one that has yet to return."""
         self._edits: tuple[Callable[[Head], Head], ...] = ()
         """For a view, how its head follows from the log's."""
-        self._entries: dict[int, Entry] = {}
-        self._runs: dict[int, Run] = {}
         self._has_lost_commits = False
         self.refresh()
 
@@ -153,11 +141,6 @@ class LogReader:
     def leader(self) -> str:
         """The name of the coordinator that began the latest generation."""
         return self._head.leader
-
-    @property
-    def run_id(self) -> str:
-        """The run's random identifier, or "" until a generation has drawn it."""
-        return self._head.run_id
 
     @property
     def identity(self) -> Identity | None:
@@ -281,9 +264,9 @@ class LogReader:
         return self._head.bars
 
     @property
-    def audit(self) -> Audit | None:
-        """The latest audit, or None if the run has had none."""
-        return self._head.audit
+    def recheck(self) -> Recheck | None:
+        """The latest recheck, or None if the run has had none."""
+        return self._head.recheck
 
     @property
     def has_proposal(self) -> bool:
@@ -306,9 +289,9 @@ class LogReader:
         """Returns a view, for reading only, of the log as it will be once any proposed rollback is done."""
         return self._view(heads.after_rollback)
 
-    def as_audited(self) -> Self:
-        """Returns a view, for reading only, without the commits that are held only until an audit has passed."""
-        return self._view(lambda head: replace(head, audit=None))
+    def as_rechecked(self) -> Self:
+        """Returns a view, for reading only, without the commits that are held only until a recheck has passed."""
+        return self._view(lambda head: replace(head, recheck=None))
 
     def _view(self, edit: Callable[[Head], Head]) -> Self:
         view = copy.copy(self)
@@ -408,20 +391,6 @@ class LogReader:
                 return
             head = self._head_before(head.latest_at, skip_damaged)
 
-    def _head_before(self, index: int, skip_damaged: bool) -> Head:
-        """Returns the state of the log as it was before the entry at `index`."""
-        for skipped, earlier in enumerate(reversed(range(index))):
-            try:
-                head = self._entry(earlier).head
-            except Damaged:
-                if not skip_damaged or skipped >= MAX_SKIPPED_ENTRIES:
-                    raise
-            else:
-                return replace(
-                    head, generation=head.generation + skipped
-                )  # Each one skipped may have begun a generation.
-        return Head(generation=index)
-
     def _placement(self, head: Head) -> Placement | None:
         """Returns a head's placement, or None if that is damaged. It is only a hint of where to look for shards."""
         with contextlib.suppress(Damaged):
@@ -439,65 +408,3 @@ class LogReader:
                     found.setdefault(machine.name, machine)
                 at = self._head_before(at, skip_damaged=True).placement_at
         return tuple(found.values())
-
-    def _run(self, index: int) -> Run:
-        if index not in self._runs:
-            data = b""
-            last_at = dict(self._head.rewritten).get(index, index)
-            part_at: int | None = last_at
-            while part_at is not None:
-                part = self._body(part_at, RunPart)
-                data, part_at = part.data + data, part.previous_at
-            try:
-                self._runs[index] = entries.decode_run(data, self._entry(last_at).format)
-            except ValueError as error:
-                raise Damaged(
-                    f"Cannot read the run's record, {self._entry_store.place(index)}: {error}. "
-                    "Use the version of Meshcut that wrote it."
-                ) from None
-        return self._runs[index]
-
-    def _entry(self, index: int) -> Entry:
-        return self._entries.get(index) or self._remember(self._read(index))
-
-    def _stored(self, index: int) -> bytes | None:
-        """Returns an entry's bytes, or None if it is absent. It raises Compacted if that says nothing of damage."""
-        data = self._entry_store.read(index)
-        self.answers += 1
-        if data is None and self._floor() > max(self._newest_at, self._length - 1):
-            raise Compacted("The run has gone on, and its commit log has been compacted meanwhile. Try again.")
-        return data
-
-    def _floor(self) -> int:
-        return self._entry_store.floor() if isinstance(self._entry_store, compaction.Compactable) else 0
-
-    def _read(self, index: int) -> Entry:
-        data = self._stored(index)
-        try:
-            if data is None:
-                raise ValueError("is missing")
-            entry = entries.decode(data, index)
-            if self.run_id and entry.head.run_id not in ("", self.run_id):
-                raise ValueError(f"belongs to another run ({entry.head.run_id}, not {self.run_id})")
-            return entry
-        except entries.LaterFormat as problem:
-            raise BadInput(f"{self._entry_store.place(index)} {problem}. Upgrade Meshcut to open this run.") from None
-        except ValueError as problem:
-            raise self._damaged(index, str(problem)) from None
-
-    def _body(self, index: int, kind: type[B]) -> B:
-        if not isinstance(body := self._entry(index).body, kind):
-            raise self._damaged(index, "is not what another entry says it is")
-        return body
-
-    def _damaged(self, index: int, problem: str) -> Damaged:
-        return Damaged(
-            f"The commit log is damaged: entry {index}, {self._entry_store.place(index)}, {problem}. Restore it "
-            f"from a backup. {USE_AN_EARLIER_STEP}"
-        )
-
-    def _remember(self, entry: Entry) -> Entry:
-        self._entries[entry.index] = entry
-        if len(self._entries) > CACHED_ENTRIES:
-            del self._entries[next(iter(self._entries))]
-        return entry

@@ -6,8 +6,9 @@ moment later, and other entries hold nothing up. A machine that is new, or whose
 
 import asyncio
 import contextlib
+import itertools
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import cast
 
@@ -23,6 +24,9 @@ from meshcut.commits.storages.interface import CopiedLog
 SLOWEST_BYTES_PER_S = 100_000
 """A long message gets the time that it would take at this rate, besides the usual silence."""
 CATCHING_UP_AT_ONCE = 8
+FIRST_MACHINES = 32
+OTHERS_WAIT_S = 0.004
+"""This many machines get an entry at once. The others would delay a recovery, and wait this long for each machine."""
 
 
 @dataclass
@@ -59,12 +63,19 @@ class LogCopier:
         self._reading_files = asyncio.Lock()
         self._catching_up = asyncio.Semaphore(CATCHING_UP_AT_ONCE)
         self._news = asyncio.Event()
+        self._first: list[_Link] = []
+        self._others_due: asyncio.TimerHandle | None = None
 
     def place(self, placement: Placement) -> None:
         """Takes the machines that keep copies from now on. Each verifies what it has."""
         self._placement, earlier = placement, self._links
         machines = {(one.name, one.address): one for one in (*placement.heirs, *placement.machines)}
         self._links = {key: _Link(machine) for key, machine in machines.items()}
+        by_domain: dict[str, list[_Link]] = {}
+        for link in self._links.values():
+            by_domain.setdefault(link.machine.domain, []).append(link)
+        in_turn = itertools.chain.from_iterable(itertools.zip_longest(*by_domain.values()))
+        self._first = list(filter(None, in_turn))[:FIRST_MACHINES]
         for link in earlier.values():
             if link.task:
                 link.task.cancel()
@@ -74,8 +85,19 @@ class LogCopier:
         """Starts sending the log as far as it has come. `recent` spares reading its last entries back from etcd."""
         if extent != self._extent:
             self._extent, self._recent, self._parts = extent, recent, {}
-        for link in self._links.values():
-            if link.length < extent.length and not link.is_busy:
+        self._start(self._first)
+        if len(self._links) > FIRST_MACHINES and not self._others_due:
+            self._others_due = asyncio.get_running_loop().call_later(OTHERS_WAIT_S * len(self._links), self._start_all)
+
+    def _start_all(self) -> None:
+        if self._others_due:
+            self._others_due.cancel()
+            self._others_due = None
+            self._start(self._links.values())
+
+    def _start(self, links: Iterable[_Link]) -> None:
+        for link in links:
+            if link.length < self._extent.length and not link.is_busy:
                 link.task = asyncio.create_task(self._update(link))
 
     async def confirm(self, is_wanted: Callable[[], bool] = lambda: True) -> Shortfall | None:
@@ -90,7 +112,10 @@ class LogCopier:
             is_enough = len(covered) >= self._placement.copies
             return [] if is_enough else [link for link in working if link.machine.domain not in {"", *covered}]
 
-        await self._wait(lambda: is_wanted() and any(link.is_busy for link in lacking()), SILENCE_S)
+        def is_pending() -> bool:
+            return is_wanted() and any(link.is_busy or self._others_due for link in lacking())
+
+        await self._wait(is_pending, SILENCE_S)
         if not (links := lacking()):
             self.confirmed = max(self.confirmed, committed)
             return None
@@ -99,6 +124,7 @@ class LogCopier:
 
     async def settle(self, patience_s: float = SILENCE_S) -> None:
         """Waits until every machine has the whole log, or has failed to take it."""
+        self._start_all()
         await self._wait(lambda: any(link.is_busy for link in self._links.values()), patience_s)
 
     async def _wait(self, is_pending: Callable[[], bool], patience_s: float) -> None:

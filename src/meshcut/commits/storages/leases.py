@@ -15,7 +15,6 @@ import secrets
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 
 import msgspec
 import psutil
@@ -23,6 +22,7 @@ import psutil
 from meshcut.commits.locks import in_use
 from meshcut.commits.records import Save
 from meshcut.storage.cloud.bucket import READER_PATIENCE_S, Bucket, Found, Patience
+from meshcut.system import processes
 
 RENEW_EVERY_S = 2.0
 WATCH_S = 6.0
@@ -161,6 +161,5 @@ class Leases:
 def _pid_space() -> str:
     """Returns what is the same for just those processes that can look each other up by their ids."""
     with contextlib.suppress(OSError):
-        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        return f"{boot}/{os.uname().nodename}/{os.getuid()}/{os.stat('/proc/self/ns/pid').st_ino}"
+        return f"{processes.boot_id()}/{os.uname().nodename}/{os.getuid()}/{os.stat('/proc/self/ns/pid').st_ino}"
     return secrets.token_hex(8)

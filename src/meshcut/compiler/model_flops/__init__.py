@@ -8,5 +8,3 @@ Whatever cannot be shown to be idle is counted. The count only feeds reports, an
 """
 
 from meshcut.compiler.model_flops.counting import ModelFlops, model_flops
-
-__all__ = ["ModelFlops", "model_flops"]

@@ -15,7 +15,7 @@ from meshcut.compiler.proposals.remat import propose_remat
 from meshcut.compiler.proposals.rerolling import rerolled
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
-from meshcut.passes import MultiplyInFloat8
+from meshcut.passes import MultiplyInFloat8, UpdateRows
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
 
@@ -36,6 +36,10 @@ def starting_point(
 
     start = as_written
     if not options.as_written:
+        # It is off for accelerators, where XLA's deterministic scatter may write one row at a time. Turn it on there
+        # once that is timed: on CPUs it makes a recommender several times as fast (journal/untuned-models.md).
+        if not start.target.accelerator and UpdateRows().applies_to(start.graph):
+            start = start.attempt(UpdateRows()) or start
         start = rerolled_and_fused(start, reroll) if may_fuse else reroll(start)
         start = (MultiplyInFloat8.applies_to(start.graph) and start.attempt(MultiplyInFloat8())) or start
     if options.stages not in (None, 1):

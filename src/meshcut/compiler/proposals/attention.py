@@ -5,7 +5,7 @@ from collections.abc import Callable
 from meshcut.compiler.variant import Variant
 from meshcut.ir import Region
 from meshcut.ir.control_flow import trips_of
-from meshcut.passes import FuseAttention, RouteExperts
+from meshcut.passes import FuseAttention, RouteBiases, RouteExperts
 from meshcut.passes.attention import count_plain_attentions
 from meshcut.rules.attention.operation import attention_p
 
@@ -15,7 +15,10 @@ def rerolled_and_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -
     if not any(op.name == "ragged_dot_general" for op in variant.graph.walk()):
         return _with_attention_fused(variant, reroll)
     # Rerolling could cut a layer between its sort and its matmuls, so it comes after routing.
-    return _with_attention_fused(variant.attempt(RouteExperts()) or variant, reroll)
+    routed = variant.attempt(RouteExperts())
+    if routed and RouteBiases.applies_to(routed.graph):
+        routed = routed.attempt(RouteBiases()) or routed
+    return _with_attention_fused(routed or variant, reroll)
 
 
 def _with_attention_fused(variant: Variant, reroll: Callable[[Variant], Variant]) -> Variant:

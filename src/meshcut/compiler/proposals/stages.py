@@ -75,13 +75,13 @@ def _stage_counts(variant: Variant) -> list[int]:
 def _preferred(seconds: dict[int, float], variant: Variant) -> int:
     """Chooses a number of stages, given the formula's time for each.
 
-    Up to one for each machine, more stages send less, so they suffer less if TCP makes the links slower than they were
-    said to be. Any more only add hops, and so must be faster than a tie.
+    Up to one for each machine, more stages hold and send fewer weights, so they suffer less if memory is short or the
+    links are slower than they were said to be. Any more only add hops, and so must be faster than a tie.
     """
     best_s, machines = min(seconds.values()), variant.mesh.size // _sharing_a_machine(variant)
     fastest = min(stages for stages, each_s in seconds.items() if each_s <= (1 + TIE) * best_s)
     close = (stages for stages, each_s in seconds.items() if stages <= machines and each_s <= CLOSE_ENOUGH * best_s)
-    return fastest if variant.target.accelerator else max([fastest, *close])
+    return max([fastest, *close])
 
 
 def _sharing_a_machine(variant: Variant) -> int:
@@ -117,6 +117,18 @@ def without_padded_state(variant: Variant) -> Variant | None:
         return None
     is_padded = any(variant.graph.params[leaf].shape[0] % pipeline.stages for leaf in pipeline.residents)
     return variant.pipelined(replace(pipeline, residents=())) if is_padded else None
+
+
+def in_waves(variant: Variant, most_held: float = 1) -> Variant | None:
+    """Returns the same pipeline with one microbatch for each stage in a wave, if that gives it more waves.
+
+    A stage must then hold the activations of at most `most_held` of the batch. On CPUs one wave is faster if memory has
+    room, since its hops and queues travel beside the arithmetic (journal/pipeline-schedules.md).
+    """
+    if not (pipeline := variant.pipeline) or pipeline.waves >= pipeline.microbatches // pipeline.stages:
+        return None
+    staged = variant.pipelined(leaner := replace(pipeline, waves=pipeline.microbatches // pipeline.stages))
+    return None if leaner.held_fraction > most_held or staged.objection else staged
 
 
 def _best_layers(variant: Variant, stages: int, microbatches: int | None) -> "_Formula":
@@ -230,7 +242,7 @@ class _Formula:
         for scan in self.scans:
             schedule, batch_s = pipeline.schedule(scan.layers), scan.flowing_bytes / max(machines, 1) / bytes_per_s
             slot_s, hop_s = schedule.depth * self._layer_s(scan, examples, devices), batch_s * examples / self.examples
-            if schedule.is_ring:
+            if schedule.is_ring or self.variant.target.accelerator:  # Nothing then hides a hop, or a queue.
                 total_s += schedule.ticks * (slot_s + hop_s + ROUNDS_PER_TICK * link.latency_s) + 2 * batch_s
             else:
                 # Only the hops that leave a machine are slow.

@@ -10,4 +10,4 @@ data_dir.py         moves a member's data aside until it has caught up
 wal.py              reads the end of a stopped member's Raft log
 """
 
-import meshcut.commits.etcd  # noqa: F401  (it names the extra if that is missing)
+import meshcut.commits.etcd  # It names the extra if that is missing.

@@ -12,7 +12,6 @@ import os
 import signal
 import subprocess
 import sys
-from pathlib import Path
 
 import msgspec
 
@@ -20,11 +19,12 @@ from meshcut import commits
 from meshcut.deploy.kubernetes.image import check_image
 from meshcut.deploy.kubernetes.volume import await_run
 from meshcut.deploy.mandate import Mandate, create_run
-from meshcut.deploy.roles import MESHCUT, Report, Roles, is_listening, say, secret_in_memory
+from meshcut.deploy.orders import Orders, secret_in_memory
+from meshcut.deploy.roles import Report, Roles, is_listening, parser_for, say
 from meshcut.errors import MeshcutError
 from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import Address
-from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
+from meshcut.runtime.os.addresses import open_listener
 
 RUN_FAILED = 70
 INDEX_VARIABLE = "JOB_COMPLETION_INDEX"
@@ -40,17 +40,16 @@ def start(args: argparse.Namespace) -> subprocess.Popen[bytes]:
     """Starts this pod's command. A coordinator listens on the pod's own address, whose name may not resolve yet."""
     index, host, node = int(os.environ[INDEX_VARIABLE]), os.environ[ADDRESS_VARIABLE], os.environ[NODE_VARIABLE]
     own = _own_address(args)
-    command = Roles(tuple(args.train), args.run_dir, args.engine, args.workers).command(args.coordinators, own)
-    command += ["--machine", f"{node}.{index}", "--failure-domain", node, "--host", host]
+    roles = Roles(tuple(args.train), args.run_dir, args.engine, args.workers)
+    command = roles.command(args.coordinators, own, f"{node}.{index}")
+    command += ["--failure-domain", node, "--host", host]
     command += ["--secret-file", secret_in_memory(args.secret_file.read_bytes())]
     if own is None:
-        return subprocess.Popen([*MESHCUT, *command])
+        return Orders(arguments=command).start()
     packed = gzip.decompress(args.secret_file.with_name(PROJECT_KEY).read_bytes())
     code = msgspec.msgpack.decode(packed, type=SubmittedCode)
-    submitted = code.offer() | Mandate(args.run_id, _mark(args)).offer()
-    with open_listener(Address(host, Address.parse(own).port)) as listener:
-        environment = os.environ | submitted | {LISTENER_VARIABLE: str(listener.fileno())}
-        return subprocess.Popen([*MESHCUT, *command], pass_fds=[listener.fileno()], env=environment)
+    orders = Orders(arguments=command, code=code, mandate=Mandate(args.run_id, _mark(args)))
+    return orders.start(listener=open_listener(Address(host, Address.parse(own).port)))
 
 
 def run(args: argparse.Namespace) -> int:
@@ -108,14 +107,11 @@ def _own_address(args: argparse.Namespace) -> str | None:
 
 def main() -> int:
     """Reads the arguments that manifests.py has written, and runs the pod."""
-    parser = argparse.ArgumentParser(description="Runs inside a pod. `meshcut submit --kubernetes` writes the call.")
-    for flag, kind in {"--workers": int, "--run-dir": str, "--secret-file": Path, "--engine": str}.items():
-        parser.add_argument(flag, type=kind, required=True)
+    parser = parser_for("Runs inside a pod.")
     parser.add_argument("--coordinators", type=lambda text: text.split(","), required=True)
     parser.add_argument("--submitted-at", type=float)
     parser.add_argument("--run-id", default="")
     parser.add_argument("--creates", action="store_true", help="the first pod 0 does `meshcut init` for the user")
-    parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
     try:
         return run(parser.parse_args())
     except MeshcutError as error:

@@ -31,7 +31,7 @@ from meshcut import commits
 from meshcut.commits.log.entries import EntryStore
 from meshcut.commits.storages.directories import etcd_log
 from meshcut.deploy.mandate import describe_absence, is_for_lack_of_room, side_log
-from meshcut.deploy.roles import say, storage_choices
+from meshcut.deploy.roles import etcd_named_by, say, storage_choices
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.deploy.slurm.holders import Holders, describe_wait
 from meshcut.errors import MeshcutError
@@ -62,14 +62,8 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         """Reads the arguments. Each allocation does so afresh, since the user may have edited the batch script."""
         parser = argparse.ArgumentParser(prog="meshcut train", add_help=False, allow_abbrev=False)
         parser.add_argument("--steps", type=int, required=True)
-        for flag, kind in {"--etcd": str, "--etcd-name": str, "--etcd-tls": Path}.items():
-            parser.add_argument(flag, type=kind)
         given, _ = parser.parse_known_args(train_arguments)
-        if given.etcd:
-            name = given.etcd_name or commits.default_etcd_name(run_dir)
-            etcd: commits.Etcd | None = commits.Etcd.of_flags(given.etcd, name, given.etcd_tls, secret_file)
-        else:
-            etcd = commits.remembered_etcd(run_dir)
+        etcd = etcd_named_by(train_arguments, run_dir, secret_file) or commits.remembered_etcd(run_dir)
         return SubmittedRun(str(run_dir), given.steps, etcd, tuple(storage_choices(train_arguments).items()))
 
     def open_log(self) -> commits.CommitLog:
@@ -115,14 +109,14 @@ class SubmittedRun(msgspec.Struct, frozen=True):
         return latest.step if latest else None
 
     def is_done(self) -> bool:
-        """Returns whether the log has `--steps`, and no audit that has yet to pass."""
+        """Returns whether the log has `--steps`, and no recheck that has yet to pass."""
         step = self.committed_step()
-        return step is not None and step >= self.steps and self.audited_step() is None
+        return step is not None and step >= self.steps and self.rechecked_step() is None
 
-    def audited_step(self) -> int | None:
-        """Returns how far an open audit has come, or None if there is none."""
-        audit = self.open_log().audit
-        return audit.checked if audit and audit.is_open else None
+    def rechecked_step(self) -> int | None:
+        """Returns how far an open recheck has come, or None if there is none."""
+        recheck = self.open_log().recheck
+        return recheck.checked if recheck and recheck.is_open else None
 
     def goes_on_with(self, nodes: int, workers: int, waited_s: float) -> bool:
         """Returns whether the run has taken a mesh that fits what is left of its allocation, or may yet."""
@@ -153,8 +147,8 @@ class _Record(msgspec.Struct, frozen=True):
     """How many of the job's allocations before this one have ended at that same commit."""
     is_excused: bool = False
     run_dir: str = ""
-    audited: int = 0
-    """How far the audit had come, if nothing else was left to do."""
+    rechecked: int = msgspec.field(default=0, name="audited")
+    """How far the recheck had come, if nothing else was left to do."""
 
 
 class Superseded(MeshcutError):
@@ -185,14 +179,14 @@ class Allocation(msgspec.Struct):
     def begin(self) -> None:
         """Appends this allocation's record. It raises MeshcutError if the job must end instead."""
         records, step = self.run.open_records(), self.run.committed_step()
-        audited = (self.run.audited_step() or 0) if step is not None and step >= self.run.steps else 0
+        rechecked = (self.run.rechecked_step() or 0) if step is not None and step >= self.run.steps else 0
         while self.record_at is None:
             index = records.last()
             last, wasted = _read(records, index) if index >= 0 else None, 0
             if last and last.job == self.job and last.restarts == self.restarts and last.step == step:
                 self.record_at = index  # An attempt whose answer was lost has landed.
                 return
-            if last and last.job == self.job and last.step == step and audited <= last.audited:
+            if last and last.job == self.job and last.step == step and rechecked <= last.rechecked:
                 wasted = last.wasted + (not last.is_excused)
             if wasted >= MOST_WASTED:
                 raise MeshcutError(
@@ -202,7 +196,7 @@ class Allocation(msgspec.Struct):
                 )
             if (state := _ask(self.job)) is None or state.restarts != self.restarts:
                 raise MeshcutError("Slurm has requeued the job meanwhile, so this allocation leaves.")
-            own = _Record(self.job, self.restarts, step, wasted, run_dir=self.run.run_dir, audited=audited)
+            own = _Record(self.job, self.restarts, step, wasted, run_dir=self.run.run_dir, rechecked=rechecked)
             try:
                 if records.create(index + 1, msgspec.json.encode(own)):
                     self.record_at = index + 1

@@ -23,18 +23,18 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Collection, Sequence
-from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from meshcut import commits
-from meshcut.deploy.mandate import create_run
-from meshcut.deploy.roles import Report, Roles, coordinators_for, say
+from meshcut.deploy.mandate import Mandate, create_run
+from meshcut.deploy.roles import Report, Roles, coordinators_for, parser_for, say
 from meshcut.deploy.slurm import node as slurm_node
 from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, SubmittedRun, own_job, restarts_of
 from meshcut.deploy.slurm.commands import WAS_KILLED_VARIABLE, ask_slurm, path_hash
-from meshcut.deploy.slurm.node import Orders
+from meshcut.deploy.slurm.node import NodeOrders
 from meshcut.deploy.slurm.submitted import Submitted
 from meshcut.errors import MeshcutError
 
@@ -98,7 +98,7 @@ class _JobStep:
             return msgspec.json.decode(self.last_line, type=Report)
         return Report() if has_exited else None
 
-    def tell(self, orders: Orders | None) -> None:
+    def tell(self, orders: NodeOrders | None) -> None:
         """Tells node.py what to run, or with None to exit."""
         assert self._srun.stdin
         with contextlib.suppress(OSError):
@@ -208,12 +208,9 @@ class _Script:
         """Starts a job step on every node, unless that has been done. Each then waits for its orders."""
         if self._steps:
             return
-        args = self._args
-        common = ["--secret-file", str(args.secret_file)]
-        common += ["--failure-domain", args.failure_domain] if args.failure_domain else []
         on_node = [sys.executable, "-P", "-m", slurm_node.__name__, msgspec.json.encode(self._allocation).decode()]
         for position, node in enumerate(self._allocation.nodes):
-            self._steps.append(_JobStep(node, *on_node, str(position), *common, "--machine", node))
+            self._steps.append(_JobStep(node, *on_node, str(position)))
 
     def _coordinator_addresses(self) -> dict[str, str]:
         """Returns the HOST:PORT of each candidate that answers. Each picks its own port, so jobs can share a node."""
@@ -230,10 +227,14 @@ class _Script:
         self._start_steps()
         addresses = self._coordinator_addresses()
         self._pause()
+        args, code = self._args, self._submitted.code
+        flags = ["--secret-file", str(args.secret_file)]
+        flags += ["--failure-domain", args.failure_domain] if args.failure_domain else []
+        mandate = Mandate(self._submitted.run_id, f"{self._allocation.queued_as}-{code.time}", waits=False)
         for step in self._steps:
-            command = self._roles.command(list(addresses.values()), addresses.get(step.node))
-            submitted = self._submitted if step.node in addresses else None
-            step.tell(Orders(command, self._allocation.record_at, submitted))
+            command = self._roles.command(list(addresses.values()), addresses.get(step.node), step.node)
+            orders = NodeOrders(self._allocation.record_at, arguments=command + flags)
+            step.tell(replace(orders, code=code, mandate=mandate) if orders.is_coordinator else orders)
         self._coordinators = [step for step in self._steps if step.node in addresses]
 
     def _await_end(self) -> Report:
@@ -292,14 +293,11 @@ class _Script:
 
 def main() -> int:
     """Runs the job, and returns the batch script's exit code."""
-    parser = argparse.ArgumentParser(description="Runs inside a Slurm allocation. `meshcut submit` writes the call.")
-    for flag, kind in {"--workers": int, "--run-dir": str, "--secret-file": Path, "--engine": str}.items():
-        parser.add_argument(flag, type=kind, required=True)
+    parser = parser_for("Runs inside a Slurm allocation.")
     parser.add_argument("--spares", type=int, default=0)
     parser.add_argument("--failure-domain", help="a word that the shell of each node expands")
     parser.add_argument("--submitted-as", help="a hash of the --run-dir in which `meshcut submit` has begun the run")
     parser.add_argument("--keep-nodelist", action="store_true", help="do not ask for the nodes that hold the shards")
-    parser.add_argument("train", nargs="+", help="arguments of `meshcut train`")
     try:
         return _Script(parser.parse_args()).run()
     except MeshcutError as error:

@@ -11,7 +11,6 @@ process can take the port in between.
 import contextlib
 import os
 import queue
-import random
 import signal
 import socket
 import subprocess
@@ -19,17 +18,14 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Sequence
 
 import msgspec
 
-from meshcut.deploy.mandate import Mandate
-from meshcut.deploy.roles import COORDINATOR_PORTS, COORDINATORS, MESHCUT, Report, find_result, say, with_own_domain
+from meshcut.deploy.orders import Orders, find_result, open_coordinators_port
+from meshcut.deploy.roles import COORDINATORS, Report, say
 from meshcut.deploy.slurm.allocation import RETRY_S, Allocation, Superseded, address_of
-from meshcut.deploy.slurm.submitted import Submitted
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import MeshcutError
 from meshcut.rpc import Address
-from meshcut.runtime.os.addresses import LISTENER_VARIABLE, open_listener
 from meshcut.system.threads import start_helper
 
 ASK_SLURM_EVERY_S = 10.0
@@ -38,23 +34,19 @@ EXIT_PATIENCE_S = 900.0
 """A command that has finished the run gets at least this long to exit, since the job's own code may upload things."""
 
 
-class Orders(msgspec.Struct, frozen=True):
+class NodeOrders(Orders, frozen=True):
     """What the batch script has a node run."""
 
-    arguments: list[str]
-    """Those of `meshcut`, to which the node adds its own."""
     record_at: int | None
-    submitted: Submitted | None
-    """Only a coordinator needs it."""
 
 
 class _Node:
-    def __init__(self, allocation: Allocation, position: int, flags: Sequence[str]) -> None:
-        self._allocation, self._position, self._flags = allocation, position, flags
+    def __init__(self, allocation: Allocation, position: int) -> None:
+        self._allocation, self._position = allocation, position
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
         self._process: subprocess.Popen[bytes] | None = None
         self._was_stopped = False
-        self._orders: queue.Queue[Orders | None] = queue.Queue()
+        self._orders: queue.Queue[NodeOrders | None] = queue.Queue()
         self._has_news = threading.Event()
         self._may_leave = threading.Event()
 
@@ -66,7 +58,9 @@ class _Node:
         if (orders := self._orders.get()) is None:
             return
         self._allocation.record_at = orders.record_at
-        process = self._start(orders, listener)
+        self._process = process = orders.start(listener=listener, stdout=self._output)
+        if self._was_stopped or self._may_leave.is_set():
+            process.terminate()
         start_helper("successor", lambda: self._watch_for_successor(process))
         code = self._await_exit(process)
         _tell_script(Report(code, self._was_stopped, find_result(self._output) if code == 0 else ""))
@@ -75,34 +69,11 @@ class _Node:
     def _open_port(self) -> socket.socket | None:
         """Listens on a free port, and tells the script which."""
         host = address_of(self._allocation.nodes[self._position])
-        for port in random.sample(COORDINATOR_PORTS, len(COORDINATOR_PORTS)):
-            with contextlib.suppress(BadInput):
-                listener = open_listener(Address(host, port))
-                _tell_script(str(Address(host, port)))
-                return listener
-        say(f"no port can be opened on {host}, so no coordinator runs there.")
-        _tell_script("")
-        return None
-
-    def _start(self, orders: Orders, listener: socket.socket | None) -> subprocess.Popen[bytes]:
-        """Starts the command. Only it keeps the port, so that callers are refused once it has ended."""
-        arguments, submitted = orders.arguments, orders.submitted
-        given = {}
-        if submitted:
-            mark = f"{self._allocation.queued_as}-{submitted.code.time}"
-            given = submitted.code.offer() | Mandate(submitted.run_id, mark, waits=False).offer()
-        with listener or contextlib.nullcontext():
-            fds = [listener.fileno()] if listener and arguments[0] == "train" else []
-            self._process = subprocess.Popen(
-                [*MESHCUT, *arguments, *with_own_domain(self._flags)],
-                stdin=subprocess.DEVNULL,
-                stdout=self._output,
-                pass_fds=fds,
-                env=os.environ | given | ({LISTENER_VARIABLE: str(fds[0])} if fds else {}),
-            )
-        if self._was_stopped or self._may_leave.is_set():
-            self._process.terminate()
-        return self._process
+        listener = open_coordinators_port(host)
+        if listener is None:
+            say(f"no port can be opened on {host}, so no coordinator runs there.")
+        _tell_script(str(Address(host, listener.getsockname()[1])) if listener else "")
+        return listener
 
     def _await_exit(self, process: subprocess.Popen[bytes]) -> int:
         """Returns the command's exit code. One that has finished the run and then hangs is killed, and counts as 0."""
@@ -155,7 +126,7 @@ class _Node:
 
     def _listen_to_script(self) -> None:
         for line in sys.stdin.buffer:  # The end of the input says only that srun has gone.
-            if orders := msgspec.json.decode(line, type=Orders | None):
+            if orders := msgspec.json.decode(line, type=NodeOrders | None):
                 self._orders.put(orders)
             else:
                 self._leave(signal.SIGKILL)
@@ -167,5 +138,5 @@ def _tell_script(news: Report | str) -> None:
 
 
 if __name__ == "__main__":
-    _Node(msgspec.json.decode(sys.argv[1], type=Allocation), int(sys.argv[2]), sys.argv[3:]).run()
+    _Node(msgspec.json.decode(sys.argv[1], type=Allocation), int(sys.argv[2])).run()
     os._exit(0)  # A helper may be waiting for a dead disk.

@@ -47,7 +47,7 @@ class Watcher(msgspec.Struct, frozen=True):
         try:
             subprocess.run(command, stdin=quiet, stdout=quiet, stderr=quiet, start_new_session=True, check=True)
         except (OSError, subprocess.CalledProcessError):
-            say("the job is queued, but its watcher cannot start here. docs/slurm.md says what that is for.")
+            say("the job is queued, but its watcher cannot start here. docs/submit.md says what that is for.")
         else:
             say(f"one small process, {__name__}, stays on this machine to watch the job, and exits when that ends.")
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from meshcut.deploy.roles import Report
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
-from meshcut.deploy.ssh.remote import SILENCE_S, Orders
+from meshcut.deploy.ssh.remote import SILENCE_S, HostOrders
 from meshcut.system.threads import start_helper
 
 FIRST_PAUSE_S = 1.0
@@ -21,7 +21,7 @@ class Connection:
     """A command on a host. `on_end` is called, on another thread, each time that it ends."""
 
     def __init__(
-        self, host: Host, orders: Orders, on_end: Callable[["Connection", Report], None], is_quiet: bool = False
+        self, host: Host, orders: HostOrders, on_end: Callable[["Connection", Report], None], is_quiet: bool = False
     ) -> None:
         self.host, self.orders = host, orders
         self.report: Report | None = None

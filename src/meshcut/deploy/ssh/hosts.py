@@ -157,7 +157,7 @@ class Call(contextlib.AbstractContextManager["Call"]):
         with contextlib.suppress(OSError), self._ssh.stdin as stream:
             stream.write(msgspec.json.encode(request) + b"\n")
             stream.flush()
-            while isinstance(request, remote.Orders) and not self._is_hung_up.wait(HEARTBEAT_S):
+            while isinstance(request, remote.HostOrders) and not self._is_hung_up.wait(HEARTBEAT_S):
                 stream.write(msgspec.json.encode(request.outlasts) + b"\n")
                 stream.flush()
             self._is_hung_up.wait()

@@ -32,7 +32,7 @@ from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.holdings import Holding, holding_of
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.placement import ETCD_MEMBERS, LogSites
-from meshcut.deploy.ssh.remote import Begin, Orders, SetMemberAside
+from meshcut.deploy.ssh.remote import Begin, HostOrders, SetMemberAside
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.deploy.ssh.survey import Survey, ask, ask_noted, only_run, refuse, runs_held
 from meshcut.errors import BadInput, MeshcutError
@@ -285,7 +285,8 @@ class Launch:
         def connect(host: Host) -> Connection:
             arguments = _arguments(run, host, self._coordinators)
             arguments += ["--failure-domain", self._domains[host]] if host in self._domains else []
-            orders = Orders(host.name, arguments, key, dict(self._wishes.variables), os.getcwd(), run.warning_s)
+            variables = dict(self._wishes.variables)
+            orders = HostOrders(host.name, key, variables, os.getcwd(), run.warning_s, arguments=arguments)
             if host in self._coordinators:
                 orders = replace(orders, code=run.code, mandate=mandate)
             return Connection(host, orders, on_end)
@@ -419,5 +420,5 @@ def describe(run: Submission, hosts: Sequence[Host], variables: Mapping[str, str
 
 
 def _arguments(run: Submission, host: Host, coordinators: Mapping[Host, str]) -> list[str]:
-    command = run.roles.command(list(coordinators.values()), coordinators.get(host))
-    return [*command, "--machine", host.name, *(["--failure-domain", run.failure_domain] if run.failure_domain else [])]
+    command = run.roles.command(list(coordinators.values()), coordinators.get(host), host.name)
+    return command + (["--failure-domain", run.failure_domain] if run.failure_domain else [])

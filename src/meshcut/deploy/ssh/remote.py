@@ -1,6 +1,6 @@
 """The program that `ssh` runs on a host. It reads one line of JSON from standard input, and answers with one.
 
-A `Question` gets the host's `Facts`. `Orders` start one of Meshcut's commands, which runs while heartbeats keep coming.
+A `Question` gets the host's `Facts`. `HostOrders` start a command of Meshcut's, which runs while heartbeats come.
 When the input ends or falls silent, the command gets SIGTERM, and so commits and leaves. That is the only way to stop
 it, so a lost connection, a killed `meshcut submit` and Ctrl-C all leave no process behind.
 """
@@ -10,7 +10,6 @@ import fcntl
 import hashlib
 import importlib.metadata
 import os
-import random
 import shutil
 import signal
 import socket
@@ -24,15 +23,16 @@ from pathlib import Path
 
 import msgspec
 import psutil
+from msgspec.structs import replace
 
 from meshcut import commits
 from meshcut.commits.locks import open_lock_file
 from meshcut.deploy import roles
-from meshcut.deploy.mandate import Mandate, only_submission, supersede
+from meshcut.deploy.mandate import only_submission, supersede
+from meshcut.deploy.orders import Orders, find_result, open_coordinators_port, secret_in_memory, with_own_domain
 from meshcut.deploy.roles import Report
 from meshcut.deploy.ssh.holdings import Holding, holding_of, set_member_aside, taken_etcd_ports
 from meshcut.errors import BadInput, MeshcutError
-from meshcut.project.submitted import SubmittedCode
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.runtime.os.addresses import network_towards, open_listener
 from meshcut.storage.kinds import Medium, cache_folder, drive_of, medium_of
@@ -107,28 +107,24 @@ class Facts(msgspec.Struct, frozen=True):
     domain: str = ""
 
 
-class Orders(msgspec.Struct, frozen=True, tag=True):
-    """One command for a host to run."""
+class HostOrders(Orders, frozen=True, tag="Orders"):
+    """One command for a host to run. The host adds the path of the secret to its arguments."""
 
     machine: str
-    arguments: list[str]
-    """Those of `meshcut`, to which the host adds the path of the secret."""
     key: bytes
     variables: dict[str, str]
     directory: str = "/"
     grace_s: float = 0.0
     """How long the command gets after SIGTERM."""
-    outlasts: list[str] = []
+    outlasts: list[str] = msgspec.field(default_factory=list)
     """The coordinators that may need this command for a last commit. It gets SIGTERM only once they are gone.
     They may move, so each heartbeat repeats the list."""
     secret_flag: str = "--secret-file"
-    code: SubmittedCode = msgspec.field(default_factory=SubmittedCode)
-    mandate: Mandate = msgspec.field(default_factory=Mandate)
     turn: list[str] | None = None
     """What it has in common with the commands that must have left before it starts. By default, all its arguments."""
 
     def __repr__(self) -> str:
-        return f"Orders({self.machine!r}, {self.arguments!r}, ...)"
+        return f"HostOrders({self.machine!r}, {self.arguments!r}, ...)"
 
 
 def _facts(question: Question) -> Facts:
@@ -144,22 +140,20 @@ def _facts(question: Question) -> Facts:
     paths = dict.fromkeys(filter(os.path.exists, question.paths), "")
     media = {path: medium_of(path) for path in question.run_dirs}
     has_etcd, gpus = bool(shutil.which("etcd")), len(list(Path("/dev").glob("nvidia[0-9]*")))
-    boot, memory_bytes = Path("/proc/sys/kernel/random/boot_id").read_text(), psutil.virtual_memory().total
+    boot, memory_bytes = processes.boot_id(), psutil.virtual_memory().total
     return Facts(
         *(address, boot, _free_port(address), versions, has_etcd, memory_bytes, gpus, paths, media),
         holdings={path: holding_of(path) for path in question.run_dirs},
         drives={path: drive_of(path) for path in question.run_dirs},
         taken_ports=taken_etcd_ports(address) if question.run_dirs else frozenset(),
         host_name=socket.gethostname(),
-        domain=roles.with_own_domain(["--failure-domain", question.domain])[1] if question.domain else "",
+        domain=with_own_domain(["--failure-domain", question.domain])[1] if question.domain else "",
     )
 
 
 def _free_port(host: str) -> int:
-    for port in random.sample(roles.COORDINATOR_PORTS, 100):
-        with contextlib.suppress(BadInput), open_listener(Address(host, port)):
-            return port
-    return 0
+    with open_coordinators_port(host) or contextlib.nullcontext() as listener:
+        return listener.getsockname()[1] if listener else 0
 
 
 def _keep_mark(mark: Mark) -> None:
@@ -172,7 +166,7 @@ def _keep_mark(mark: Mark) -> None:
         sys.exit(f"cannot write in {nearest}: {error.strerror}")
 
 
-def _run(orders: Orders) -> Report:
+def _run(orders: HostOrders) -> Report:
     must_leave = threading.Event()
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, lambda *_: must_leave.set())
@@ -186,19 +180,18 @@ def _run(orders: Orders) -> Report:
 
     start_helper("submitter", listen)
     with _turn(orders, must_leave), tempfile.TemporaryFile() as output:
-        is_coordinator, progress = orders.arguments[0] == "train", processes.MemoryFile("progress")
-        if is_coordinator:
+        progress = processes.MemoryFile("progress")
+        if orders.is_coordinator:
             _await_paths([orders.directory], must_leave)
         if must_leave.is_set():
             return Report(was_stopped=True)
         orphans.adopt()
-        secret = orders.secret_flag, roles.secret_in_memory(orders.key)
-        mandate = msgspec.structs.replace(orders.mandate, progress_path=progress.path)
-        process = subprocess.Popen(
-            [*roles.MESHCUT, *roles.with_own_domain(orders.arguments), *secret],
+        mandate = replace(orders.mandate, progress_path=progress.path)
+        process = replace(orders, mandate=mandate).start(
+            orders.secret_flag,
+            secret_in_memory(orders.key),
             cwd=orders.directory if os.path.isdir(orders.directory) else None,
-            env=os.environ | orders.variables | (orders.code.offer() | mandate.offer() if is_coordinator else {}),
-            stdin=subprocess.DEVNULL,
+            env=os.environ | orders.variables,
             stdout=output if "--json" in orders.arguments else sys.stderr,
             preexec_fn=processes.die_with_parent,
         )
@@ -208,11 +201,11 @@ def _run(orders: Orders) -> Report:
         _stop(process, orders)
         orphans.end_children()
         output.seek(0)
-        result = roles.find_result(output) if is_coordinator else output.read().decode()
+        result = find_result(output) if orders.is_coordinator else output.read().decode()
         reached = msgspec.json.decode(Path(progress.path).read_bytes() or b"{}", type=roles.Progress)
         report = Report(process.returncode, was_stopped, result, reached)
-        if is_coordinator and report.is_diagnosis:
-            return msgspec.structs.replace(report, free_address=_in_place_of_taken(orders.arguments))
+        if orders.is_coordinator and report.is_diagnosis:
+            return replace(report, free_address=_in_place_of_taken(orders.arguments))
         return report
 
 
@@ -234,7 +227,7 @@ def _await_paths(paths: Sequence[str], must_leave: threading.Event) -> None:
 
 
 @contextlib.contextmanager
-def _turn(orders: Orders, must_leave: threading.Event) -> Iterator[None]:
+def _turn(orders: HostOrders, must_leave: threading.Event) -> Iterator[None]:
     """Waits until the same command of an earlier connection has left, by a lock on one byte of a private file.
 
     If the user has no place for that file, the command starts at once, and is started again if it finds the other.
@@ -262,7 +255,7 @@ def _begin(run_dir: str) -> None:
         sys.exit(" ".join(str(error).split()))
 
 
-def _stop(process: subprocess.Popen[bytes], orders: Orders) -> None:
+def _stop(process: subprocess.Popen[bytes], orders: HostOrders) -> None:
     deadline = time.monotonic() + orders.grace_s
     while process.poll() is None and time.monotonic() < deadline and any(map(roles.is_listening, orders.outlasts)):
         time.sleep(0.5)
@@ -283,7 +276,7 @@ def main() -> None:
     """Carries out the one request. A shell that is not interactive has a short PATH, so the environment's is added."""
     os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
     match msgspec.json.decode(
-        sys.stdin.buffer.readline() or b"null", type=Question | Mark | Begin | SetMemberAside | Orders | None
+        sys.stdin.buffer.readline() or b"null", type=Question | Mark | Begin | SetMemberAside | HostOrders | None
     ):
         case Question() as question:
             _answer(_facts(question))
@@ -294,7 +287,7 @@ def main() -> None:
         case SetMemberAside(run_dir):
             set_member_aside(run_dir)
             _answer(True)
-        case Orders() as orders:
+        case HostOrders() as orders:
             _answer(True)  # The login is through.
             _answer(_run(orders))
 

@@ -27,7 +27,7 @@ from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.holdings import holding_of
 from meshcut.deploy.ssh.hosts import ANSWER_PATIENCE_S, Call, Host
 from meshcut.deploy.ssh.placement import ETCD_MEMBERS, LogSites, Member
-from meshcut.deploy.ssh.remote import Facts, Orders
+from meshcut.deploy.ssh.remote import Facts, HostOrders
 from meshcut.errors import BadInput, MeshcutError, no_refusals
 from meshcut.rpc import Address, Secret
 from meshcut.storage.kinds import HOSTS_NOTE, bucket_url
@@ -173,11 +173,10 @@ class HostedRun(msgspec.Struct, frozen=True):
         with self.serving("`meshcut serve`", commands, lambda: all(is_listening(str(at)) for at in servers.values())):
             yield list(servers.values())
 
-    def orders(self, host: Host, arguments: list[str], **more: Any) -> Orders:
+    def orders(self, host: Host, arguments: list[str], **more: Any) -> HostOrders:
         """Returns the orders that run one of Meshcut's commands on a host, with the run's secret and settings."""
-        return Orders(
-            host.name, arguments, Secret.read(self.secret_file).key, self.settings | {_ON_HOST_VARIABLE: "1"}, **more
-        )
+        key, variables = Secret.read(self.secret_file).key, self.settings | {_ON_HOST_VARIABLE: "1"}
+        return HostOrders(host.name, key, variables, arguments=arguments, **more)
 
     @contextlib.contextmanager
     def serving(

@@ -56,7 +56,7 @@ def _versions(target: Target, engine: str) -> Finding:
         found += f", {compiler.compiler_version(target)}"
     if is_tested():
         return Finding("versions", "ok", found)
-    return Finding("versions", "warning", f"{found}. This JAX has not been tested; see docs/jax-versions.md.")
+    return Finding("versions", "warning", f"{found}. This JAX has not been tested; see docs/jax.md.")
 
 
 def _cores() -> Finding:

@@ -22,5 +22,3 @@ outside.py        finds the leaves that cannot follow from a weight which was dr
 
 from meshcut.frontend.derivation.derive import Derivation
 from meshcut.frontend.derivation.init_graph import InitGraph, trace_init
-
-__all__ = ["Derivation", "InitGraph", "trace_init"]

@@ -24,7 +24,7 @@ class InitGraph(NamedTuple):
     leaves: dict[str, Value]
     """The value of each leaf of the state."""
     reads: dict[str, Value]
-    """A placeholder for each array that `Job.init_reading` reads, under a label that no leaf has."""
+    """A placeholder for each array that `Frontend.init_reading` reads, under a label that no leaf has."""
     read_from: dict[str, tuple[str, str]]
     """The path and the name of each of those arrays."""
     settings: Settings
@@ -49,7 +49,7 @@ def trace_init(job: Job, platform: str = "cpu") -> InitGraph:
         places.clear()
         arrays: list[jax.Array] = []
         key = jax.random.wrap_key_data(key_data)
-        return job.init_reading(key, read) if job.init_reading else job.init(key), arrays
+        return job.frontend.init_reading(key, read) if job.frontend.init_reading else job.init(key), arrays
 
     key_data = jax.eval_shape(lambda: jax.random.key_data(jax.random.key(0)))
     trace = make_jaxpr(init, [key_data], job.mesh, "init")

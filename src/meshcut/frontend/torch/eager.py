@@ -31,7 +31,7 @@ from meshcut.frontend.torch.tracing.random_draws import Draws
 from meshcut.frontend.torch.tracing.replay import Replay
 from meshcut.frontend.torch.tracing.session import Code, Session, leaf_name
 from meshcut.job.child import is_in_fork
-from meshcut.job.definition import Apart
+from meshcut.job.frontend import Apart
 from meshcut.job.user_code import user_code
 
 _LONG_SUMS = (

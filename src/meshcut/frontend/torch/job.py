@@ -1,7 +1,7 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
 import inspect
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from typing import Any, TypeVar
@@ -19,11 +19,12 @@ from meshcut.frontend.torch.batches.datasets import as_batch_function, one_pass
 from meshcut.frontend.torch.batches.delivery import Batches
 from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.eager import EagerPyTorch
-from meshcut.frontend.torch.exports.describe import describe_folder
+from meshcut.frontend.torch.exports.describe import describe_folder, require_same_folder
 from meshcut.frontend.torch.exports.preprocessing import Preprocessing
+from meshcut.frontend.torch.padding.lengths import require_lengths
 from meshcut.frontend.torch.recording.program import Program
 from meshcut.frontend.torch.recording.recorded_run import DataCheck, RecordedRun
-from meshcut.frontend.torch.recording.recorder import SCHEDULED
+from meshcut.frontend.torch.recording.scheduled import SCHEDULED
 from meshcut.frontend.torch.recording.skipped_steps import STATE_OF_PYTHON
 from meshcut.frontend.torch.recording.unmade import flags_for
 from meshcut.frontend.torch.recording.wall import Wall
@@ -32,6 +33,7 @@ from meshcut.frontend.torch.tracing.session import Code
 from meshcut.job import Job
 from meshcut.job.definition import require_evaluations
 from meshcut.job.evaluation import Evaluation, Pass
+from meshcut.job.frontend import Frontend
 from meshcut.job.model_folder import ModelFolder
 from meshcut.job.saved_leaves import STEPS, is_after_first_step, saved_leaves
 from meshcut.job.user_code import user_code
@@ -56,6 +58,7 @@ def job(
     evaluations: Mapping[str, Evaluation] | None = None,
     tokenizer: Any = None,
     batch_rules: Mapping[str, PartitionSpec] | None = None,
+    lengths: Sequence[int] = (),
     # It saves running the step's Python for each batch and each call, which takes about 13 ms a layer. It is off
     # since a variable that changes would then be ignored, as under `jax.jit`. Turn it on for steps that are shorter
     # than that, or under `meshcut.open`, once the job has run without it (journal/pytorch-tape.md).
@@ -83,6 +86,7 @@ def job(
         evaluations: Evaluations over whole data sets, by name. Their functions are like `evaluate`.
         tokenizer: What an export includes, in place of the tokenizer that was published with the model.
         batch_rules: Shardings for the batch's leaves, as in `meshcut.Job`.
+        lengths: Numbers of tokens, up to the next of which a batch is padded if that is proved to change nothing.
         pure: Declares that nothing but the state and the batch's arrays and numbers changes what the step, the
             evaluations and called functions compute. Only the first batches are then checked.
         options: Other fields of `meshcut.Job`, such as `state_rules` and `memory_per_device`.
@@ -98,10 +102,10 @@ def job(
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
     preprocessing = Preprocessing(tokenizer, {"code": (make, step, batch)})
-    seeds = SeedsOfJob()
+    seeds, lengths = SeedsOfJob(), require_lengths(lengths)
 
     def translated() -> Job:
-        it = _Translation(Code(make, step, schedule, evaluate), preprocessing, seeds, pure)
+        it = _Translation(Code(make, step, schedule, evaluate), preprocessing, seeds, pure, lengths)
         eval_batches = Batches(make_eval_batch, "eval_batch") if make_eval_batch else None
         if evaluate and eval_batches:
             it.evaluations["evaluate"] = evaluate, eval_batches
@@ -110,25 +114,28 @@ def job(
 
         def for_shapes(number: int) -> Job:
             program = partial(it.program, number)
+            frontend = Frontend(
+                init_reading=lambda key, read: program().init(key, read),
+                original=original,
+                model_folder=it.model_folder,
+                dialect=TorchDialect(lambda: it.wall),
+                for_shapes=lambda _, later: for_shapes(later),
+                prepare_batches=it.prepare_batches,
+                read_data=it.read_data,
+                confirm_step=lambda step: it.wall.confirm_step(step),
+                afresh=lambda given: _afresh(given, first, translated()) if it.is_recorded else given,
+                seeds=lambda: it.wall.recorded_run.seeds,
+            )
             return Job(
                 mesh,
                 init=lambda key: program().init(key, lambda path, name, like: jnp.zeros(like.shape, like.dtype)),
-                init_reading=lambda key, read: program().init(key, read),
                 batch=Through(make_batch, it.batch),
                 step=lambda state, batch: it.program_for(number, "step", batch).step(state, batch),
                 evaluate=partial(it.evaluate, number, "evaluate") if evaluate else None,
                 eval_batch=(lambda n: it.wall.evaluation_batch("evaluate", n, n)) if eval_batches else None,
                 evaluations={name: for_number(number) for name, for_number in sets.items()},
                 batch_rules=batch_rules or {},
-                original=original,
-                model_folder=it.model_folder,
-                dialect=TorchDialect(lambda: it.wall),
-                for_shapes=for_shapes,
-                prepare_batches=it.prepare_batches,
-                read_data=it.read_data,
-                confirm_step=lambda step: it.wall.confirm_step(step),
-                afresh=lambda given: _afresh(given, first, translated()) if it.is_recorded else given,
-                seeds=lambda: it.wall.recorded_run.seeds,
+                frontend=frontend,
                 **{"decode": getattr(tokenizer, "decode", None), **options},
             )
 
@@ -141,7 +148,7 @@ def job(
 
 def _afresh(given: Job, first: Job, fresh: Job) -> Job:
     """Returns a copy of the job `first` with the functions of a `fresh` one, unless the user has replaced any."""
-    names = [name for name, value in vars(first).items() if callable(value)] + ["original", "dialect", "evaluations"]
+    names = [name for name, value in vars(first).items() if callable(value)] + ["frontend", "evaluations"]
     if any(getattr(given, name) is not getattr(first, name) for name in names):
         return given
     return replace(given, **{name: getattr(fresh, name) for name in names})
@@ -160,7 +167,10 @@ class _OfProgram(Evaluation):
 class _Translation:
     """Records the user's code when it is first needed."""
 
-    def __init__(self, code: Code, tokenizer: Preprocessing, seeds: SeedsOfJob, is_pure: bool) -> None:
+    def __init__(
+        self, code: Code, tokenizer: Preprocessing, seeds: SeedsOfJob, is_pure: bool, lengths: Sequence[int]
+    ) -> None:
+        self._lengths = lengths
         self.code, self._tokenizer, self._seeds = code, tokenizer, seeds
         self._is_pure, self.shapes = is_pure, list[Batches]()
         """The batch function, once for each of its shapes."""
@@ -198,7 +208,9 @@ class _Translation:
         flags = self._flags(saved) if saved else ()
         with jax.core.eval_context(), without_garbage_collection():
             run = self.wall.with_shapes(flags, number, function, shapes, not is_after_first_step())
-            return self._program(number, flags).reshaped(run, number, function, saved)
+            reshaped = self._program(number, flags).reshaped(run, number, function, saved)
+            require_same_folder(self.wall, program, reshaped)
+            return reshaped
 
     def program(self, number: int) -> Program:
         """Returns the program for the shapes of a batch, and for the state that the run goes on from."""
@@ -233,7 +245,7 @@ class _Translation:
         """What the host's code runs behind. It has to know the step, so a batch loader records that too."""
         with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
             recorded_run = RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make(), self._check)
-            return Wall(recorded_run, self.evaluations, self._is_pure)
+            return Wall(recorded_run, self.evaluations, self._is_pure, self._lengths)
 
     @property
     def is_recorded(self) -> bool:

@@ -5,7 +5,12 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from meshcut.project.own_code import loaded_namespaces
+from meshcut.project.own_code import is_users_file, loaded_namespaces
+
+_searched: dict[frozenset[Any], dict[str, int]] = {}
+"""For some originals, the modules that have been searched, each with its number of globals."""
+_always_searched: set[str] = set()
+"""The user's modules, and those that have had any original. A substitute may stand there during a later search."""
 
 
 @contextlib.contextmanager
@@ -21,10 +26,9 @@ def replaced(
         with replaced_at(sites_of(substitutes, namespaces, in_every_module)):
             yield
     finally:
-        # A search takes a twentieth of a second, and can find a substitute only if something new refers to it.
-        if references != list(map(sys.getrefcount, substitutes.values())):
+        if references != list(map(sys.getrefcount, substitutes.values())):  # Something new refers to one.
             originals = [(substitute, original) for original, substitute in substitutes.items()]
-            for each in _sites(originals, namespaces, in_every_module):
+            for each in _sites(originals, namespaces, _modules_to_search(substitutes) if in_every_module else {}):
                 each.variables[each.name] = each.substitute
 
 
@@ -41,12 +45,27 @@ def sites_of(
     substitutes: Mapping[Any, Any], namespaces: Sequence[dict[str, Any]], in_every_module: bool = True
 ) -> list[Site]:
     """Returns where `replaced` would put each substitute now."""
-    return _sites(substitutes.items(), namespaces, in_every_module)
+    modules = _modules_to_search(substitutes) if in_every_module else {}
+    sites = _sites(substitutes.items(), namespaces, modules)
+    having, searched = {id(each.variables) for each in sites}, _searched.setdefault(frozenset(substitutes), {})
+    for name, variables in modules.items():
+        if id(variables) in having or is_users_file(variables.get("__file__")):
+            _always_searched.add(name)
+        searched[name] = len(variables)
+    return sites
 
 
-def _sites(pairs: Iterable[tuple[Any, Any]], namespaces: Sequence[dict[str, Any]], in_every_module: bool) -> list[Site]:
+def _modules_to_search(originals: Iterable[Any]) -> dict[str, dict[str, Any]]:
+    """A search of all modules takes a tenth of a second, so an installed one is searched again only if it has grown."""
+    searched, modules = _searched.get(frozenset(originals), {}), loaded_namespaces()
+    return {name: x for name, x in modules.items() if searched.get(name) != len(x) or name in _always_searched}
+
+
+def _sites(
+    pairs: Iterable[tuple[Any, Any]], namespaces: Sequence[dict[str, Any]], modules: Mapping[str, dict[str, Any]]
+) -> list[Site]:
     by_id, sites = {id(original): substitute for original, substitute in pairs}, []
-    for variables in (*(loaded_namespaces().values() if in_every_module else ()), *namespaces):
+    for variables in (*modules.values(), *namespaces):
         if not by_id.keys().isdisjoint(map(id, list(variables.values()))):
             sites += [Site(variables, name, x, by_id[id(x)]) for name, x in list(variables.items()) if id(x) in by_id]
     return sites

@@ -195,6 +195,11 @@ def without_mkldnn() -> AbstractContextManager[Any]:
     return torch.backends.mkldnn.flags(enabled=False, allow_tf32=None)
 
 
+def is_transforming() -> bool:
+    """Tells whether a transform of `torch.func` or forward-mode differentiation is under way."""
+    return torch._C._are_functorch_transforms_active() or torch.autograd.forward_ad._current_level >= 0
+
+
 def lacks_data(error: RuntimeError) -> bool:
     """Tells whether C++ code has raised this because it looked at a traced tensor's bytes."""
     return "its data is not allocated yet" in str(error)

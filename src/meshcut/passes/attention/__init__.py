@@ -19,5 +19,3 @@ that reads the softmax, or its gradient, is proved by itself to be one of the fo
 """
 
 from meshcut.passes.attention.fuse import FuseAttention, LeftAlone, count_plain_attentions, left_alone
-
-__all__ = ["FuseAttention", "LeftAlone", "count_plain_attentions", "left_alone"]

@@ -31,7 +31,6 @@ from meshcut.passes.floats.float_flow import FloatFlow
 from meshcut.rules.rounding import (
     constant_gain,
     examined_by,
-    is_float,
     name_of,
     outcomes_of,
     singular_operands,
@@ -66,14 +65,17 @@ class Decisions(FloatFlow):
 
     def __init__(self, graph: Region):
         super().__init__(graph)
-        found = ((op, examined_by(op) or self._magnified_ties(op)) for op in self.nests)
+        reading = (op for op in self.nests if not self.fractional.isdisjoint(op.operands))
+        found = ((op, examined_by(op) or self._magnified_ties(op)) for op in reading)
         self.examined = {op: values for op, values in found if values and not self.whole.issuperset(values)}
         """The operands whose last bits could flip each decision."""
+        self._cones: dict[Op, dict[Value, set[Op | Value]]] = {}
 
     def _magnified_ties(self, op: Op) -> list[Value]:
         """`sqrt(e - min(e))` has no outcome, but one last bit turns its zero into a NaN, so the first rule applies."""
-        if not (found := {value: known for value in op.operands if (known := self.cancellation_in(value))}):
+        if self._cancellations.keys().isdisjoint(op.operands):
             return []
+        found = {value: known for value in op.operands if (known := self.cancellation_in(value))}
         if singular := [value for value in singular_operands(op) if value in found]:
             return singular
         zeros = [value for value, known in found.items() if known.is_zero]
@@ -98,7 +100,7 @@ class Decisions(FloatFlow):
     def _mixed_copies(self, decision: Op) -> Conflict | None:
         """Returns the two copies that are nearest to the decision. Merging them may cut off all the others."""
         copies: dict[Hashable, list[Value]] = defaultdict(list)
-        for value in filter(self.is_rounded, self.cone(decision)):
+        for value in filter(self.rounded.__contains__, self.cone(decision)):
             if (op := self.producers[value]).origin is not None:
                 copies[op.origin, op.results.index(value)].append(value)
         pairs = [
@@ -128,13 +130,15 @@ class Decisions(FloatFlow):
         followed into the previous trip, whose values are other values and not copies. But an exact cancellation is in
         the cone however far away it is, and so is the array in which a threshold was searched for.
         """
-        users: dict[Value, set[Op | Value]] = {}
+        if decision in self._cones:
+            return self._cones[decision]
+        users = self._cones[decision] = {}
         least_roundings: dict[Value, int] = {}
         waiting: list[tuple[Value, Op | Value, int]] = [(value, decision, 0) for value in self.examined[decision]]
         waiting += [(value, op, MOST_ROUNDINGS) for op in self._searches_for(decision) for value in self.examined[op]]
         while waiting:
             value, user, roundings = waiting.pop()
-            if value.constant is not None or value in self.whole or not is_float(value):
+            if value not in self.fractional:
                 continue
             users.setdefault(value, set()).add(user)
             if least_roundings.get(value, MOST_ROUNDINGS + 1) <= roundings:
@@ -144,7 +148,7 @@ class Decisions(FloatFlow):
                 waiting += [(operand, op, 0) for op in cancellation.meetings for operand in op.operands]
             if (op := self.producers.get(value)) is None:
                 waiting += [(source, value, roundings) for source in self.links.get(value, ())]
-            elif self.passes_elements(op) and (roundings := roundings + self.is_rounded(value)) <= MOST_ROUNDINGS:
+            elif self.passes_elements(op) and (roundings := roundings + (value in self.rounded)) <= MOST_ROUNDINGS:
                 waiting += [(operand, op, roundings) for operand in op.operands]
         return users
 
@@ -189,7 +193,7 @@ class Decisions(FloatFlow):
         waiting, seen = list(values), set(known)
         while waiting:
             value = waiting.pop()
-            if value in seen or value.constant is not None or value in self.whole or not is_float(value):
+            if value in seen or value not in self.fractional:
                 continue
             seen.add(value)
             yield value
@@ -204,7 +208,7 @@ class Decisions(FloatFlow):
 
     def is_computed(self, value: Value) -> bool:
         """Returns whether any rounding leads to a value, so that it may be a partial sum or be fused into its users."""
-        return any(map(self.is_rounded, self.sources_of([value])))
+        return not self.rounded.isdisjoint(self.sources_of([value]))
 
     def _rounded_sources(self, decision: Op) -> set[Value]:
         """Returns the results that fix the bits which a decision reads. Earlier outcomes have been settled already."""
@@ -212,7 +216,7 @@ class Decisions(FloatFlow):
 
     def may_vary_itself(self, value: Value) -> bool:
         """Returns whether two copies of a value's operation might give other bits, even from the same operands."""
-        return self.is_rounded(value) and value not in self._reproducible
+        return value in self.rounded and value not in self._reproducible
 
     @cached_property
     def _reproducible(self) -> set[Value]:
@@ -227,17 +231,17 @@ class Decisions(FloatFlow):
                 inexact.update([] if inexact.isdisjoint(self.links[op]) else [op])
                 continue
             neutral, reads_inexact = _NEUTRAL.get(name_of(op)), not inexact.isdisjoint(op.operands)
-            for result in filter(is_float, op.results):
+            for result in filter(self.floats.__contains__, op.results):
                 is_basic = neutral is not None and result.dtype in _IEEE
                 if is_basic and (not reads_inexact or sum(self.scalar(each) != neutral for each in op.operands) < 2):
                     found.add(result)
-                if self.is_rounded(result) or (reads_inexact and result not in self.whole):
+                if result in self.rounded or (reads_inexact and result not in self.whole):
                     inexact.add(result)
         return found
 
     @cached_property
     def _used(self) -> set[Value]:
-        return {value for region in self.graph.walk_regions() for value in region.users()}
+        return {value for region in self.graph.walk_regions() for value in region.used()}
 
     @cached_property
     def _positions(self) -> dict[Op, int]:

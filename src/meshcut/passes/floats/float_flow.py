@@ -6,7 +6,7 @@ Whole numbers are exact. So is a *cancellation*, in which an element meets itsel
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from functools import cached_property
 from typing import NamedTuple
 
@@ -62,10 +62,24 @@ class FloatFlow:
         self.steps: list[Op | Value] = []
         """The keys of `nests` and `links`, each after all that it reads, so that no analysis needs recursion."""
         self._add_region(graph, ())
+        self.arithmetic = {op: arithmetic_of(op) for op in self.nests}
+        read = (value for region in graph.walk_regions() for value in region.used())
+        constants = {value for value in read if value.constant is not None and is_float(value)}
+        self.floats = set(filter(is_float, [*graph.params, *self.producers, *self.links]))
+        """The floats that are no constants."""
+        self.inexact = self._find_inexact(constants)
+        """The floats, be they constants or not, that may hold other than whole numbers."""
+        self.whole = (self.floats | constants) - self.inexact
+        """The floats that hold whole numbers, such as masks and counts. Their sums are the same in any order."""
+        self.fractional = self.floats - self.whole
+        """The floats that are neither constant nor whole, and so have last bits to follow."""
+        computing = (op for op, arithmetic in self.arithmetic.items() if arithmetic is not Arithmetic.EXACT)
+        self.rounded = self.fractional.intersection(value for op in computing for value in op.results)
+        """The values that the operation which defines them may round."""
         self._cancellations: dict[Value, Cancellation] = {}
         for step in self.steps:
             if isinstance(step, Value):
-                found, values = _merged(list(map(self._cancellations.get, self.links[step]))), [step]
+                found, values = _merged(map(self._cancellations.get, self.links[step])), [step]
             else:
                 found, values = self._cancellation_by(step), step.results
             if found:
@@ -97,20 +111,14 @@ class FloatFlow:
         self.steps += values
 
     def is_rounded(self, value: Value) -> bool:
-        """Returns whether the operation that defines a value may round it."""
-        return value in self._rounded
-
-    @cached_property
-    def _rounded(self) -> set[Value]:
-        computing = (op for op in self.nests if arithmetic_of(op) is not Arithmetic.EXACT)
-        return {value for op in computing for value in op.results if is_float(value)} - self.whole
+        return value in self.rounded
 
     def passes_elements(self, op: Op) -> bool:
         """Returns whether an element of an operation's result may be made from a single element of each operand."""
         return is_elementwise(op) or wraps_code(op) or _accumulates(op) or self._selects(op)
 
     def _selects(self, op: Op) -> bool:
-        return arithmetic_of(op) is Arithmetic.EXACT or self.masks(op)
+        return self.arithmetic[op] is Arithmetic.EXACT or self.masks(op)
 
     def _moves(self, op: Op) -> bool:
         return only_moves(op) or self.masks(op)
@@ -134,7 +142,7 @@ class FloatFlow:
         found, waiting = set[Value](), [value, *more]
         while waiting:
             value = waiting.pop()
-            if value in found or value.constant is not None or value in self.whole or not is_float(value):
+            if value in found or value not in self.fractional:
                 continue
             found.add(value)
             op = self.producers.get(value)
@@ -158,9 +166,9 @@ class FloatFlow:
             return _merged([met, *map(self.cancellation_in, op.operands)])
         if self._cancellations.keys().isdisjoint(op.operands):
             return None
-        known = _merged(list(map(self.cancellation_in, op.operands)))
+        known = _merged(map(self._cancellations.get, op.operands))
         assert known
-        kept = _merged(list(map(self.cancellation_in, zeros_kept_from(op))))
+        kept = _merged(map(self._cancellations.get, zeros_kept_from(op)))
         if kept and kept.is_zero and (kept.fills_rows or self.passes_elements(op)):
             return kept
         others = [value for value in op.operands if is_float(value) and not self.cancellation_in(value)]
@@ -169,7 +177,7 @@ class FloatFlow:
         are_fixed = all(not value.rank or value.constant is not None or value in self.whole for value in others)
         if only_moves(op) or (is_elementwise(op) and are_fixed):
             is_shifted = name in ("add", "add_any", "log", "sub")
-            return known._replace(is_zero=is_shifted or (known.is_zero and arithmetic_of(op) is Arithmetic.EXACT))
+            return known._replace(is_zero=is_shifted or (known.is_zero and self.arithmetic[op] is Arithmetic.EXACT))
         return None
 
     def _meet(self, op: Op, passes: Callable[[Op], bool]) -> bool:
@@ -242,37 +250,29 @@ class FloatFlow:
             users[update].append(param)
         return users
 
-    @cached_property
-    def whole(self) -> set[Value]:
-        """The floats that hold whole numbers, such as masks and counts. Their sums are the same in any order."""
-        found = set[Value]()
-
-        def is_whole(value: Value) -> bool:
-            if value in found or not is_float(value):
-                return True
-            is_inspected = value.constant is not None and value.type.size <= _LARGEST_INSPECTED_CONSTANT
-            found.update([value] if is_inspected and _holds_whole_numbers(value.constant) else [])
-            return value in found
-
+    def _find_inexact(self, constants: set[Value]) -> set[Value]:
+        inspected = (value for value in constants if value.type.size <= _LARGEST_INSPECTED_CONSTANT)
+        # All floats are taken to have fractions, until the operation that defines them shows otherwise.
+        others = self.floats | constants.difference(each for each in inspected if _holds_whole_numbers(each.constant))
         for step in self.steps:
             if isinstance(step, Value):
-                if is_float(step) and step not in self.updates and all(map(is_whole, self.links[step])):
-                    found.add(step)
-                continue
-            reads_whole = all([is_whole(value) for value in step.operands])
-            keeps_whole = arithmetic_of(step) is not Arithmetic.ROUNDED and name_of(step) != "bitcast_convert_type"
-            if (reads_whole and keeps_whole) or gives_whole_numbers(step):
-                found.update(filter(is_float, step.results))
-        return found
+                if step not in self.updates and others.isdisjoint(self.links[step]):
+                    others.discard(step)
+            elif gives_whole_numbers(step) or (others.isdisjoint(step.operands) and self._keeps_whole(step)):
+                others.difference_update(step.results)
+        return others
+
+    def _keeps_whole(self, op: Op) -> bool:
+        return self.arithmetic[op] is not Arithmetic.ROUNDED and name_of(op) != "bitcast_convert_type"
 
 
 def _accumulates(op: Op) -> bool:
     return name_of(op).startswith(("scatter-add", "scatter-sub", "update_row"))
 
 
-def _merged(cancellations: list[Cancellation | None]) -> Cancellation | None:
-    if not (found := list(filter(None, cancellations))):
-        return None
+def _merged(cancellations: Iterable[Cancellation | None]) -> Cancellation | None:
+    if len(found := list(filter(None, cancellations))) < 2:
+        return found[0] if found else None
     meetings, is_zero, fills_rows = zip(*found, strict=True)
     return Cancellation(frozenset().union(*meetings), any(is_zero), any(fills_rows))
 

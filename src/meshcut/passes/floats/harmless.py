@@ -56,6 +56,13 @@ _STATISTICS = {"add", "div", "integer_pow", "max", "mul", "neg", "reduce_sum", "
 """The operations that may lie between a normalization's means and its result."""
 
 
+class _Sizes(dict[Value, int]):
+    """A size for each value, which is the value's own until another is set."""
+
+    def __missing__(self, value: Value) -> int:
+        return value.type.size
+
+
 class Harmless:
     """Recognises the harmless cases in one graph."""
 
@@ -70,25 +77,28 @@ class Harmless:
 
     def is_gradient(self, op: Op) -> bool:
         """Returns whether an operation belongs to the backward pass, and does not recompute an activation."""
-        return _is_only_backward(op) and op not in self._recomputed_by_hand
+        return op in self._gradients
 
     def is_derivative(self, op: Op) -> bool:
         """Returns whether an operation multiplies a gradient by a slope, or adds up such products."""
-        return self.is_gradient(op) and name_of(op) in _DERIVATIVES
+        return op in self._gradients and name_of(op) in _DERIVATIVES
 
     @cached_property
-    def _recomputed_by_hand(self) -> set[Op]:
-        """The operations with which a `custom_vjp` computes a slope, as in `exp(q @ k * scale - lse)`.
+    def _gradients(self) -> set[Op]:
+        backward = set(filter(_is_only_backward, self.flow.nests))
+        return backward - self._recomputed_by_hand(backward - self._quantizing)
+
+    def _recomputed_by_hand(self, backward: set[Op]) -> set[Op]:
+        """Returns the operations with which a `custom_vjp` computes a slope, as in `exp(q @ k * scale - lse)`.
 
         A backward pass is linear in its gradients, so what it feeds to any other function is taken for an activation.
         """
 
         def passes(op: Op) -> bool:
             stops = name_of(op) == "add_any" or (multiplies_matrices(op) and not self._looks_behind_matmuls)
-            return _is_only_backward(op) and not stops and op not in self._quantizing
+            return op in backward and not stops
 
-        curved = (op for op in self.flow.nests if _is_only_backward(op) and op not in self._quantizing)
-        arguments = [value for op in curved for value in _nonlinear_operands(op)]
+        arguments = [value for op in backward for value in _nonlinear_operands(op)]
         return set(self._makers(self.flow.made_from(arguments[0], passes, *arguments))) if arguments else set()
 
     @cached_property
@@ -110,22 +120,23 @@ class Harmless:
     @cached_property
     def small(self) -> set[Value]:
         """The results of operations that are cheap to store."""
-        largest: dict[Value, int] = {}
-
-        def size_behind(value: Value) -> int:
-            return largest.get(value) or value.type.size
-
-        for op in self.flow.steps:
+        flow, found, largest = self.flow, set[Value](), _Sizes()
+        for op in flow.steps:
             if isinstance(op, Value):
-                largest[op] = max(map(size_behind, self.flow.links[op]))
+                largest[op] = max([largest[each] for each in flow.links[op]]) or op.type.size
                 continue
-            arrays = [value for value in op.operands if is_float(value) and value not in self.flow.whole]
-            sizes = [op.operands[0].type.size] if multiplies_matrices(op) else list(map(size_behind, arrays))
-            sizes = [] if self._sizes_by_tile and name_of(op) in ("dynamic_slice", "read_row") else sizes
-            behind = max(sizes, default=0)
-            largest.update((result, max(result.type.size, behind)) for result in op.results)
-        results = self.flow.producers
-        return {each for each in results if each.rank <= 1 or each.type.size <= SMALL_FRACTION * largest[each]}
+            if multiplies_matrices(op):
+                behind = op.operands[0].type.size
+            elif self._sizes_by_tile and name_of(op) in ("dynamic_slice", "read_row"):
+                behind = 0
+            else:
+                behind = max([0, *[largest[each] for each in op.operands if each in flow.inexact]])
+            for result in op.results:
+                size = result.type.size
+                largest[result] = max(size, behind)
+                if size <= SMALL_FRACTION * largest[result] or result.rank <= 1:
+                    found.add(result)
+        return found
 
     def is_dense_matmul(self, op: Op) -> bool:
         """Returns whether an operation is a matmul, and not a mask or an inner product that is written as one."""
@@ -154,7 +165,7 @@ class Harmless:
         found, waiting = set[Value](), [value for value in sums if self.needs_no_guard(flow.producers[value])]
         while waiting:
             value = waiting.pop()
-            if value not in found and value.constant is None and value not in flow.whole and is_float(value):
+            if value not in found and value in flow.fractional:
                 found.add(value)
                 waiting += readers.get(value, ())
         return found
@@ -170,6 +181,8 @@ class Harmless:
 
     def is_normalizing_mean(self, op: Op) -> bool:
         """Returns whether an operation is the division in a normalization's mean or variance, or its transpose."""
+        if name_of(op) != "div":
+            return False
         if self.is_gradient(op):
             return self._all_normalize.get(self._kind_of_division(op), False)
         return op in self._normalizing_means
@@ -183,15 +196,18 @@ class Harmless:
     def _all_normalize(self) -> dict[Hashable, bool]:
         """Whether all forward divisions of a kind normalize, since a transpose does not say whose it is."""
         found: dict[Hashable, bool] = {}
-        for op in self.flow.nests:
-            if not self.is_gradient(op) and (kind := self._kind_of_division(op)):
+        for op in self._forward_divisions:
+            if kind := self._kind_of_division(op):
                 found[kind] = found.get(kind, True) and op in self._normalizing_means
         return found
 
     @cached_property
     def _normalizing_means(self) -> set[Op]:
-        means = (op for op in self.flow.nests if not self.is_gradient(op) and self.is_mean_of_many(op))
-        return set(filter(self._only_normalizes, means))
+        return set(filter(self._only_normalizes, filter(self.is_mean_of_many, self._forward_divisions)))
+
+    @cached_property
+    def _forward_divisions(self) -> list[Op]:
+        return [op for op in self.flow.nests if name_of(op) == "div" and not self.is_gradient(op)]
 
     def _only_normalizes(self, mean: Op) -> bool:
         """Returns whether a mean leads to a division by a root with a fair epsilon, and to nothing steep."""

@@ -9,7 +9,7 @@ that the executable may compute once for each reader. Sets of values are integer
 connection makes them as large as the graph.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from functools import cached_property, reduce
 from itertools import combinations, permutations
@@ -47,7 +47,7 @@ class _Copies(NamedTuple):
     """The other copies of those same values."""
 
     def __or__(self, other: "_Copies") -> "_Copies":
-        if not (self.members and other.members):
+        if self is other or not (self.members and other.members):
             return self if self.members else other
         return _Copies(self.members | other.members, self.others | other.others)
 
@@ -57,8 +57,8 @@ class _Copies(NamedTuple):
 
     def clashes(self, other: "_Copies") -> int:
         """Returns the copies in either set of which the other set has a different one."""
-        unshared = self.members ^ other.members
-        return unshared & ((self.members & other.others) | (other.members & self.others))
+        unshared = 0 if self is other else self.members ^ other.members
+        return unshared and unshared & ((self.members & other.others) | (other.members & self.others))
 
 
 _NOTHING = _Copies()
@@ -69,16 +69,20 @@ def find_meetings(flow: Decisions) -> Iterator[Meeting]:
     return _Meetings(flow).harmful()
 
 
+def _shrinks(op: Op, result: Value) -> bool:
+    return any(operand.type.size > result.type.size for operand in op.operands)
+
+
 class _Meetings:
     def __init__(self, flow: Decisions):
         self.flow = flow
         self._harmless = Harmless(flow, sizes_by_tile=True)
         groups: dict[Hashable, list[Value]] = defaultdict(list)
+        counts = Counter(op.origin for op in flow.nests)
         for op in (op for op in flow.nests if op.origin is not None):
-            for position, result in enumerate(op.results):
+            for position, result in enumerate(op.results if counts[op.origin] > 1 else ()):
                 # The maximum of a large array is exact, but it is the cheaper of the two to store.
-                shrinks = any(operand.type.size > result.type.size for operand in op.operands)
-                if is_float(result) and result not in flow.whole and (shrinks or flow.is_rounded(result)):
+                if result in flow.rounded or (result in flow.fractional and _shrinks(op, result)):
                     groups[op.origin, position].append(result)
         copied = [group for group in groups.values() if len(group) > 1]
         self._values = sorted((value for group in copied for value in group), key=flow.position)
@@ -96,7 +100,7 @@ class _Meetings:
         self._decisive_bits = whole_groups(lambda each: each in flow.in_cones, any)
         self._small_bits = whole_groups(lambda each: each in self._harmless.small, any)
         self._reaches: dict[Value, _Copies] = {}
-        """The copies that each value is made from."""
+        """The copies that each value is made from, if there are any."""
         self._guards: dict[Value, _Copies] = {}
         """The copies behind the decisions whose outcomes have chosen a value's elements."""
 
@@ -110,9 +114,11 @@ class _Meetings:
                 self._follow_link(op)
                 continue
             # Most of a graph reads no copy, and the rows of a stack read the same few.
-            operands = list(dict.fromkeys(each for each in map(self._reach, op.operands) if each.members))
+            reached = [self._reaches[each] for each in op.operands if each in self._reaches]
+            operands = list(dict.fromkeys(reached)) if len(reached) > 2 else reached
             if not operands and self._guards.keys().isdisjoint(op.operands):
-                self._reaches.update((result, self._own(result)) for result in op.results if result in self._bits)
+                for result in filter(self._bits.__contains__, op.results):
+                    self._reaches[result] = self._own(result)
                 continue
             passed, guard = self._passed_on(op, operands), self._guard_after(op)
             if (clash := self._clash(op, operands)) & self._varying_bits:
@@ -121,8 +127,13 @@ class _Meetings:
             elif meeting := self._stale_guard(op):
                 yield meeting
                 passed = guard = _NOTHING
-            self._reaches.update((result, passed | self._own(result)) for result in op.results if is_float(result))
+            for result in filter(self.flow.floats.__contains__, op.results):
+                self._set_reach(result, passed | self._own(result))
             self._guards.update(dict.fromkeys(op.results if guard.members else (), guard))
+
+    def _set_reach(self, value: Value, reach: _Copies) -> None:
+        if reach.members:
+            self._reaches[value] = reach
 
     def _stale_guard(self, op: Op) -> Meeting | None:
         """`sqrt(where(d > 0, d, 1))` is safe only if the comparison and the root read the same copy of `d`."""
@@ -135,7 +146,7 @@ class _Meetings:
         return None
 
     def _guard_after(self, op: Op) -> _Copies:
-        guard = reduce(or_, map(self._guard, op.operands), _NOTHING)
+        guard = reduce(or_, [self._guards[each] for each in op.operands if each in self._guards], _NOTHING)
         if guard.members and self._harmless.needs_no_guard(op):
             guard = _NOTHING
         return reduce(or_, map(self._reach, self.flow.examined.get(op, ())), guard)
@@ -174,7 +185,7 @@ class _Meetings:
         flow, sources = self.flow, self.flow.links[name]
         updates = flow.sources_of([flow.updates[name]] if name in flow.updates else [])
         parts = [*map(self._reach, sources), *(self._own(each, shift=len(self._values)) for each in updates)]
-        self._reaches[name] = reduce(or_, parts)
+        self._set_reach(name, reduce(or_, parts))
         guard = reduce(or_, map(self._guard, [*sources, flow.indices.get(name, name)]))
         self._guards.update({name: guard} if guard.members else {})
 
@@ -186,13 +197,12 @@ class _Meetings:
             reach = reach.only(self._small_bits)
         if self._harmless.is_derivative(op):
             reach = reach.only(self._gradient_bits)
-        has_tables = reach.members & ~self._data_bits
-        return reach.only(self._data_bits) if has_tables and self._harmless.is_dense_matmul(op) else reach
+        return reach.only(self._data_bits) if self._harmless.is_dense_matmul(op) else reach
 
     def _clash(self, op: Op, operands: list[_Copies]) -> int:
         """Returns the copies that meet in an operation."""
         clash = reduce(or_, (one.clashes(other) for one, other in combinations(operands, 2)), 0)
-        if clash & ~self._data_bits and self._harmless.is_dense_matmul(op):
+        if clash and clash & ~self._data_bits and self._harmless.is_dense_matmul(op):
             return clash & (self._data_bits | self._decisive_bits)
         return clash & self._gradient_bits if name_of(op) == "add_any" else clash
 
@@ -228,6 +238,9 @@ class _Paths(NamedTuple):
         return _Paths(self.every & ~bits, self.pooled & ~bits)
 
 
+_NO_PATHS = _Paths()
+
+
 class _Forks:
     def __init__(self, flow: Decisions, harmless: Harmless):
         self.flow = flow
@@ -240,25 +253,26 @@ class _Forks:
 
     def harmful(self) -> Iterator[tuple[Value, Op]]:
         for argument in self.flow.graph.params:
-            self._define(argument, _Paths())
+            self._define(argument, _NO_PATHS)
         for op in self.flow.steps:
             if isinstance(op, Value):
                 self._define(op, reduce(or_, map(self._paths_to, self.flow.links[op])))
                 continue
-            floats = [] if self._harmless.is_derivative(op) else list(filter(is_float, dict.fromkeys(op.operands)))
-            met, paths = self._joined(op, list(map(self._paths_to, floats)))
+            read = [] if self._harmless.is_derivative(op) else dict.fromkeys(op.operands)
+            floats = [self._paths[each] for each in read if each in self._paths and each in self.flow.floats]
+            met, paths = self._joined(op, floats) if floats else (0, _NO_PATHS)
             while met:
                 fork = self._forks[met.bit_length() - 1]
                 met &= ~self._paths[fork].every  # Storing it cuts off the values that it is made from.
                 yield fork, op
-            for result in filter(is_float, op.results):
+            for result in filter(self.flow.floats.__contains__, op.results):
                 self._define(result, self._passed_on(op, result, paths))
 
     def _joined(self, op: Op, operands: list[_Paths]) -> tuple[int, _Paths]:
         """Returns the values that meet in an operation, and the paths that lead on."""
         pairs = () if only_moves(op) else permutations(operands, 2)
         met = reduce(or_, (one.pooled & other.every for one, other in pairs), 0)
-        return met, reduce(or_, operands, _Paths()).without(met)
+        return met, reduce(or_, operands).without(met)
 
     def _passed_on(self, op: Op, result: Value, paths: _Paths) -> _Paths:
         if not paths.every:
@@ -302,11 +316,12 @@ class _Forks:
         return value.rank <= 1 or value in self._harmless.small
 
     def _paths_to(self, value: Value) -> _Paths:
-        return self._paths.get(value, _Paths())
+        return self._paths.get(value, _NO_PATHS)
 
     def _define(self, value: Value, paths: _Paths) -> None:
-        is_small = self._is_small(value)
-        if is_float(value) and (is_small or value in self.flow.producers) and len(set(self.flow.users[value])) > 1:
+        is_fork = value in self.flow.floats and len(set(self.flow.users[value])) > 1
+        is_small = is_fork and self._is_small(value)
+        if is_small or (is_fork and value in self.flow.producers):
             # A small argument has fixed bits, but the same function of it may be computed on both sides.
             is_argument = is_small and value.rank > 0 and not self.flow.is_computed(value)
             if is_argument or self._may_differ(value):
@@ -314,7 +329,8 @@ class _Forks:
                 self._argument_bits |= bit if is_argument else 0
                 self._product_bits |= bit if self._is_fusible_product(value) else 0
                 self._forks.append(value)
-        self._paths[value] = paths
+        if paths.every:
+            self._paths[value] = paths
 
     def _is_fusible_product(self, value: Value) -> bool:
         maker, readers = self.flow.producers.get(value), self.flow.users[value]
@@ -351,7 +367,7 @@ class _SparedForks(_Forks):
         is_sum = name_of(op) in ("add", "sub")
         cut = self._exact_bits if is_sum else 0  # A microbatch of an argument looks like a selection.
         met = reduce(or_, (one.pooled & other.every & (~other.pooled | cut) for one, other in pairs), 0)
-        paths = reduce(or_, operands, _Paths())
+        paths = reduce(or_, operands)
         if met and not is_sum:
             return 0, _Paths(paths.every & ~paths.pooled | met)
         return met, paths.without(met)
@@ -363,10 +379,11 @@ class _SparedForks(_Forks):
 
     def _define(self, value: Value, paths: _Paths) -> None:
         flow = self.flow
-        if is_float(value) and value not in flow.whole and len(set(flow.users[value])) > 1:
+        if value in flow.fractional and len(set(flow.users[value])) > 1:
             makers = [flow.producers[each] for each in flow.sources_of([value]) if flow.is_rounded(each)]
             if any(map(self._harmless.is_gradient, makers)) or not (makers or self._is_small(value)):
                 paths |= _Paths(bit := 1 << len(self._forks))
                 self._exact_bits |= 0 if makers else bit
                 self._forks.append(value)
-        self._paths[value] = paths
+        if paths.every:
+            self._paths[value] = paths

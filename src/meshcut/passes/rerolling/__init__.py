@@ -21,5 +21,3 @@ cost an opportunity but not a right answer, and the search can change without br
 from meshcut.passes.rerolling.discovery import find_tables
 from meshcut.passes.rerolling.reroll import Reroll, RerolledLoop
 from meshcut.passes.rerolling.stacks import MergeRowSlices
-
-__all__ = ["MergeRowSlices", "Reroll", "RerolledLoop", "find_tables"]

@@ -7,9 +7,9 @@ or by summing over the rows, then any other order would give the same results. S
     orders.py     follows a sort's permutation through the graph, and proves that no result depends on it
     counts.py     proves that the groups' sizes are the counts of the sort's keys
     unsort.py     the pass
+    biases.py     a second pass, which makes the experts' biases routed matmuls too
     blocks.py     joins the routed matmuls into blocks, once all other rewrites are done
 """
 
+from meshcut.passes.routing.biases import RouteBiases
 from meshcut.passes.routing.unsort import RouteExperts, still_sorted
-
-__all__ = ["RouteExperts", "still_sorted"]

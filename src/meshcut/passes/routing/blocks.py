@@ -118,24 +118,40 @@ class _Joiner:
     def _convex_parts(self, members: set[Op]) -> list[list[Op]]:
         """Divides the members by how often a path to each has left the block, since no block can wait for itself."""
         inside, outside = defaultdict[Value, int](int), defaultdict[Value, int](int)
-        parts = defaultdict(list)
+        levels, parts = dict[Op, int](), defaultdict(list)
         for op in self.region.ops:
             level = max(((inside if op in members else outside)[each] for each in op.operands), default=0)
             if op in members:
-                parts[level].append(op)
+                levels[op] = level
             for result in op.results:
                 outside[result] = level + (op in members)
                 inside[result] = level if result.rank == 2 else outside[result]
+        for op in reversed(self._making_biases(members)):  # These could run at once, but belong with their readers.
+            if members.issuperset(readers := self._readers(op)):
+                levels[op] = min((levels[each] for each in readers if each), default=levels[op])
+        for op, level in levels.items():
+            parts[level].append(op)
         return [self._without_strays(ops) for ops in parts.values() if not self.matmuls.isdisjoint(ops)]
 
+    def _making_biases(self, members: set[Op]) -> list[Op]:
+        """Returns the members that look up biases (biases.py), with the ones that they multiply, and their casts."""
+        lookups = {op for op in self.matmuls if op.params.get("is_bias") and op.results[0].rank == 2}
+        casts = {each for op in lookups for each in self._readers(op) if each and len(each.operands) == 1}
+        feeders = {op for op in members if not lookups.isdisjoint(self._readers(op))}
+        return [op for op in self.region.ops if op in members and (op in lookups or op in casts or op in feeders)]
+
     def _without_strays(self, part: list[Op]) -> list[Op]:
-        """Leaves out what follows from none of a part's matmuls and is read elsewhere, as a later part's zeros are."""
+        """Leaves out what follows from none of a part's matmuls and is read elsewhere, as a later part's zeros are.
+
+        A block needs an array of rows. So if none would enter it, all that follows from no matmul is left out.
+        """
         made, kept = set[Value](), set(part)
         for op in part:
             if op in self.matmuls or not made.isdisjoint(op.operands):
                 made.update(op.results)
+        has_rows = self._entering_bytes(kept) > 0
         for op in reversed(part):
-            if made.isdisjoint(op.results) and not kept.issuperset(self._readers(op)):
+            if made.isdisjoint(op.results) and not (has_rows and kept.issuperset(self._readers(op))):
                 kept.remove(op)
         return [op for op in part if op in kept]
 

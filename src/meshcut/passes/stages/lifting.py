@@ -6,6 +6,7 @@ A value that differs from stage to stage gains a stage dimension, and an operati
     y : f32[8, 64] = mul(x, mask)       ->       y : f32[4, 8, 64] = per_stage[mul](x, mask)
 """
 
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -18,7 +19,7 @@ from meshcut.ir.build import inline
 from meshcut.ir.control_flow import Input
 from meshcut.passes.base import PassDoesNotApply
 from meshcut.passes.tracing import call
-from meshcut.rules.ops.stages import PerStage
+from meshcut.rules.ops.stages import PerStage, in_one_stage
 
 _OWN_PRIMITIVES = {
     name: Primitive(name) for name in ("read_row", "update_row", "unless_idle", "hop", "to_stage", "from_stage")
@@ -58,6 +59,14 @@ class Lifter:
         """Records that a value has a stage dimension already, and returns it."""
         self.stage_dims[value] = dim
         return value
+
+    def call(self, function: Callable[..., Any], operands: list[Value], source: Source, ops: list[Op]) -> Value:
+        """Appends to `ops` the code in which each stage applies a JAX function to its own part of the operands."""
+        own, code = [in_one_stage(each, self.stage_dims.get(each)) for each in operands], list[Op]()
+        result = call(function, own, source, code)
+        Region([], code, []).substitute(dict(zip(own, operands, strict=True)))
+        ops += self.lift(code)
+        return result
 
     def lift(self, old_ops: list[Op]) -> list[Op]:
         """Changes the operations and the types of their results, and returns them with any that must be added."""

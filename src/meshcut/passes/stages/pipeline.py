@@ -1,12 +1,12 @@
 """Defines the pass that runs each scan over layers as a pipeline.
 
-Each scan is pipelined by itself: all microbatches go forward, the loss is computed on the whole batch as written,
-and then they all go backward. So a loss may use any sum over the batch, and needs no stage of its own.
+With one wave, each scan is pipelined by itself: all microbatches go forward, the loss is computed on the whole batch
+as written, and then they all go backward. That suits any loss. With more, the two passes take turns (waves.py).
 """
 
 from collections import defaultdict
 
-from meshcut.ir import Op, Region
+from meshcut.ir import Op, Region, Scan
 from meshcut.passes.base import Pass, PassDoesNotApply
 from meshcut.passes.dead_code import bypass_unchanged_stacks, remove_dead_code
 from meshcut.passes.decide_once import decide_once
@@ -16,8 +16,9 @@ from meshcut.passes.remat.keep_activations import keep_forward_values
 from meshcut.passes.stages.layers import Layers, LayerSplit, decide_ahead, find_layers, stacked_weights
 from meshcut.passes.stages.lifting import Lifter, has_stages
 from meshcut.passes.stages.residents import on_stages
-from meshcut.passes.stages.schedule import Schedule
+from meshcut.passes.stages.schedule import Schedule, WaveSchedule
 from meshcut.passes.stages.ticks import PipelineWriter, Shared
+from meshcut.passes.stages.waves import find_pair, in_order, write_waves
 from meshcut.passes.tiling import Split
 from meshcut.passes.tiling.loops import write_untiled_results
 from meshcut.passes.tiling.microbatches import split_batch
@@ -36,6 +37,8 @@ class PipelineStages(Pass, frozen=True):
     """For each array of the batch, its position among the graph's parameters and the dimension of its examples."""
     residents: tuple[int, ...] = ()
     """The positions of the state's leaves that are split by stage between steps, whatever their annotations say."""
+    waves: int = 1
+    """The number of groups of microbatches, each of which goes forward and then backward."""
 
     def apply(self, graph: Region) -> None:
         self._keep_sums_over_the_batch(graph)
@@ -48,11 +51,15 @@ class PipelineStages(Pass, frozen=True):
         splits = {layers.scan: LayerSplit(layers, batch) for layers in found}
         shared: dict[Region, Shared] = defaultdict(lambda: Shared(Lifter(self.stages)))
         read = {stack for scan, _ in found if not scan.source.is_backward for stack in stacked_weights(scan, batch)}
+        written: dict[Scan, list[Op]] = {}
+        if self.waves > 1:
+            forward, backward, region = find_pair(found)
+            written = {forward: [], backward: write_waves(found, splits, self._in_waves, shared[region])}
         for scan, region in found:
-            split, ops = splits[scan], list[Op]()
+            split, ops = splits[scan], written.get(scan, [])
             # Weights that it computes for another forward pass must be made by stage, for `decide_once` to match them.
             stays = self.residents or (self.laps == 1 and not read.isdisjoint(scan.results))
-            for level in split.levels:
+            for level in split.levels if scan not in written else ():
                 ops += PipelineWriter(scan, split, level, self.schedule(scan.length), shared[region]).write()
             for op in write_untiled_results(split, scan, shared[region].wholes):
                 ops += on_stages(op, self.schedule(scan.length), shared[region].lifter) if stays else [op]
@@ -60,6 +67,7 @@ class PipelineStages(Pass, frozen=True):
             region.ops[position : position + 1] = ops
         for region, each in shared.items():
             region.substitute(each.wholes)
+            region.ops = in_order(region.ops)
         bypass_unchanged_stacks(graph)
         decide_once(graph)
         remove_dead_code(graph)
@@ -70,8 +78,9 @@ class PipelineStages(Pass, frozen=True):
         idle_fraction = max(self.schedule(scan.length).idle_fraction for scan in scans)
         microbatches = f"{self.microbatches} microbatches" if self.microbatches > 1 else "the whole batch"
         laps = f" in a circular schedule of {self.laps} laps" if self.laps > 1 else ""
+        waves = f", which go forward and then backward in {self.waves} waves" if self.waves > 1 else ""
         text = (
-            f"pipeline the layers at {places} over {self.stages} stages, with {microbatches}{laps}, "
+            f"pipeline the layers at {places} over {self.stages} stages, with {microbatches}{laps}{waves}, "
             f"which leaves the stages idle for at most {idle_fraction:.0%} of that time"
         )
         if self.residents:
@@ -80,9 +89,19 @@ class PipelineStages(Pass, frozen=True):
             text += f", and keep {leaves} split by stage between steps"
         return text
 
+    @property
+    def held_fraction(self) -> float:
+        """The part of the batch whose saved activations the first stage holds at once."""
+        overlapping = min(self.waves - 1, 2) * (self.stages - 1)
+        return 1 / self.waves + overlapping / (self.laps * self.microbatches)
+
     def schedule(self, layers: int) -> Schedule:
         """Returns the schedule for a scan of this length."""
         return Schedule(layers, self.stages, self.laps, self.microbatches)
+
+    def _in_waves(self, scan: Scan) -> WaveSchedule:
+        sizes = self.stages, self.laps, self.microbatches, self.waves
+        return WaveSchedule(scan.length, *sizes, scan.source.is_backward, scan.reverse)
 
     def find(self, graph: Region) -> tuple[Split, list[Layers]]:
         """Returns the split of the whole graph into microbatches, and the scans to pipeline."""
@@ -90,6 +109,8 @@ class PipelineStages(Pass, frozen=True):
             raise PassDoesNotApply("a pipeline needs at least two stages and one lap")
         if self.laps > 1 and self.microbatches % self.stages:
             raise PassDoesNotApply("several laps need a number of microbatches that the stages divide")
+        if self.waves < 1 or (self.waves > 1 and self.microbatches % (self.waves * self.stages)):
+            raise PassDoesNotApply("each wave needs a number of microbatches that the stages divide")
         if has_stages(graph):
             raise PassDoesNotApply("it is a pipeline already")
         batch = split_batch(graph, self.microbatches, self.batch)

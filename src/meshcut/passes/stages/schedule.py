@@ -48,13 +48,23 @@ class Schedule:
         return self.laps * self.microbatches
 
     @property
-    def ticks(self) -> int:
+    def all_ticks(self) -> int:
         return self.busy_ticks + self.stages - 1
+
+    @property
+    def ticks(self) -> int:
+        """The length of the scan over ticks."""
+        return self.all_ticks
+
+    @property
+    def in_a_wave(self) -> int:
+        """The number of microbatches that enter the first stage together."""
+        return self.microbatches
 
     @property
     def idle_fraction(self) -> float:
         """The part of the stages' time that goes to idle slots and skipped layers."""
-        return 1 - self.layers * self.microbatches / (self.ticks * self.depth * self.stages)
+        return 1 - self.layers * self.microbatches / (self.all_ticks * self.depth * self.stages)
 
     @property
     def microbatch(self) -> np.ndarray:
@@ -67,14 +77,14 @@ class Schedule:
         """For each tick, and each layer of a slot, the row of its weights among the stage's own."""
         return self._lap[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
 
-    @property
-    def saved_row(self) -> np.ndarray:
+    def saved_row(self, is_passing: bool) -> np.ndarray:
         """For each tick, and each layer of a slot, the row of its activations among those that the stage saves.
 
-        Idle slots all use one spare row at the end.
+        Idle slots all use one spare row at the end. An activation `is_passing` if only the backward pipeline reads it.
         """
-        rows = self._done[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
-        return np.where(self.is_busy[:, None], rows, np.int32(self.busy_ticks * self.depth))
+        places = self._reused_places if is_passing else self._done
+        rows = places[:, None] * self.depth + np.arange(self.depth, dtype=np.int32)[:, None]
+        return np.where(self.is_busy[:, None], rows, np.int32((places.max() + 1) * self.depth))
 
     @property
     def is_busy(self) -> np.ndarray:
@@ -138,5 +148,88 @@ class Schedule:
         return np.clip(self._since_start, 0, self.busy_ticks - 1)
 
     @property
+    def _reused_places(self) -> np.ndarray:
+        return self._done
+
+    @property
     def _lap(self) -> np.ndarray:
         return self._done // self._group_size % self.laps
+
+
+@dataclass(frozen=True)
+class WaveSchedule(Schedule):
+    """The same slots, cut into waves (waves.py). The tables have the rows of one wave after another.
+
+    A wave's forward ticks end as its last microbatch leaves the last stage. So the first wave has the ticks that fill
+    the pipeline too, and in the others as many are not *due*. The backward ticks are the mirror image.
+    """
+
+    waves: int
+    is_backward: bool
+    is_reversed: bool
+    """Whether the scan takes a wave's rows from last to first."""
+
+    @property
+    def ticks(self) -> int:
+        return self._slots + self.stages - 1
+
+    @property
+    def in_a_wave(self) -> int:
+        return self.microbatches // self.waves
+
+    @property
+    def microbatch(self) -> np.ndarray:
+        """The microbatch in each slot. Tiles are interleaved, so a wave has every `waves`-th."""
+        wave, in_wave = np.divmod(super().microbatch, self.in_a_wave)
+        return in_wave * self.waves + wave
+
+    @property
+    def queue_row(self) -> np.ndarray:
+        """The row of each slot's microbatch, in a queue that holds two waves."""
+        first = np.arange(self.waves, dtype=np.int32).repeat(self.ticks) - self.is_backward
+        return (super().microbatch - first[:, None] * self.in_a_wave).clip(0, 2 * self.in_a_wave - 1)
+
+    @property
+    def is_due(self) -> np.ndarray:
+        """For each wave, whether each of its ticks is made. Those that are not come last in the scan's order."""
+        return self._tick >= 0
+
+    @property
+    def is_ring(self) -> bool:
+        """The stages are in step after every wave, and a hop could not stay in flight across the loss."""
+        return True
+
+    def by_row(self, busy: jax.Array) -> jax.Array:
+        in_turn = super().by_row(busy)
+        by_wave = lax.reshape(in_turn, (self.stages, self.rows, self.waves, self.in_a_wave, *in_turn.shape[3:]))
+        return lax.reshape(jnp.swapaxes(by_wave, 2, 3), in_turn.shape)
+
+    @property
+    def _slots(self) -> int:
+        """The number of slots that a stage has in one wave."""
+        return self.busy_ticks // self.waves
+
+    @property
+    def _tick(self) -> np.ndarray:
+        """For each wave, the number that each tick has in an uncut schedule, or -1 if it is not due."""
+        slots, lag = self._slots, self.stages - 1
+        ends = slots * np.arange(1, self.waves + 1) + (0 if self.is_backward else lag)
+        ends[-1] = self.all_ticks
+        in_turn = np.append(0, ends[:-1])[:, None] + np.arange(self.ticks)
+        ticks = np.where(in_turn < ends[:, None], self.all_ticks - 1 - in_turn if self.is_reversed else in_turn, -1)
+        return ticks[:, ::-1] if self.is_reversed else ticks
+
+    @property
+    def _since_start(self) -> np.ndarray:
+        since = np.subtract.outer(self._tick.ravel(), np.arange(self.stages), dtype=np.int32)
+        wave, slot = np.divmod(since, self._slots)  # Even a reversed scan takes the waves from first to last.
+        return (self.waves - 1 - wave) * self._slots + slot if self.is_reversed else since
+
+    @property
+    def _reused_places(self) -> np.ndarray:
+        """Most slots have the same place in every wave. But a stage may be ahead going forward, and behind going
+        backward, so the slots that fill the pipeline have three places each.
+        """
+        (wave, slot), lag = np.divmod(self._done, self._slots), self.stages - 1
+        in_turn = slot if self.is_reversed == self.is_backward else self._slots - 1 - slot
+        return np.where((in_turn < lag) & (wave % 3 > 0), self._slots + (wave % 3 - 1) * lag + in_turn, slot)

@@ -16,5 +16,3 @@ from meshcut.passes.tiling.loops import write_loops
 from meshcut.passes.tiling.sites import Link, Site, Sites
 from meshcut.passes.tiling.split import Split
 from meshcut.passes.tiling.tiles import Tiling
-
-__all__ = ["Link", "Site", "Sites", "Split", "Tiling", "write_loops"]

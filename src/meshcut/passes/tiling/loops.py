@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
@@ -30,14 +30,22 @@ from meshcut.rules.ops.elementwise import ROUND_TERMS
 from meshcut.sharding import ReduceOp
 
 
-def write_loops(split: Split) -> None:
+class Guests(NamedTuple):
+    """Functions that add code of their own to the last loop: at the start of its body, and at the end."""
+
+    first: Callable[[ScanBuilder, "Writer"], None] = lambda *_: None
+    last: Callable[[ScanBuilder, "Writer"], None] = lambda *_: None
+
+
+def write_loops(split: Split, guests: Guests = Guests()) -> None:
     """Replaces the region's operations that the split reaches. It may leave dead code."""
     region, wholes = split.sites.region, Renaming()
     added: dict[Op, list[Op]] = defaultdict(list)
     for level in split.levels:
         live_outs = split.live_outs_of(level)
         last = split.sites.producers[live_outs[-1]]
-        added[last.outermost] += _write_loop(split, level, last.op.source, wholes)
+        own = guests if level == split.levels[-1] else Guests()
+        added[last.outermost] += _write_loop(split, level, last.op.source, wholes, own)
     replaced = {site.outermost for site in split.tiled}
     # Even a scan or barrier with nothing tiled must be taken apart if a loop lies between the uses of its results.
     opened = {site.outermost for site in split.sites.all if site.is_link}
@@ -49,7 +57,7 @@ def write_loops(split: Split) -> None:
     region.ops = in_dependency_order(region.ops)
 
 
-def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> list[Op]:
+def _write_loop(split: Split, level: int, source: Source, wholes: Renaming, guests: Guests) -> list[Op]:
     """Returns one loop with the operations around it, and adds its live-outs to `wholes`."""
     live_outs, loop = split.live_outs_of(level), ScanBuilder(split.trips, source)
     body = Writer(
@@ -57,6 +65,7 @@ def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> l
     )
     loop.input(constant(np.arange(split.trips, dtype=TRIP.dtype)), body.trip)
     loop.ops, before, after = body.ops, list[Op](), list[Op]()
+    guests.first(loop, body)
     body.add_all(split.sites.region.ops)
     for value in live_outs:
         site, tile = split.sites.producers[value], body.tiles[value]
@@ -69,6 +78,7 @@ def _write_loop(split: Split, level: int, source: Source, wholes: Renaming) -> l
             initial, param = call(fill, [], site.op.source, before), Value(tile.type)
             update = call(COMBINE[reduce_op], [param, tile], site.op.source, body.ops)
             wholes[value] = rounded(loop.carry(initial, param, update), value.dtype, site.op.source, after)
+    guests.last(loop, body)
     return [*before, loop.build(), *after]
 
 
@@ -136,7 +146,12 @@ class Writer:
             self.wholes[value] = self.fetch(value)
         return self.wholes.get(value, value)
 
-    def _read(self, value: Value, tiling: Tiling | None, source: Source) -> Value:
+    def give(self, value: Value, tiling: Tiling, tile: Value) -> None:
+        """Supplies this trip's tile of an array from outside, which then need not exist whole."""
+        self._taken[value, tiling] = tile
+
+    def read(self, value: Value, tiling: Tiling | None, source: Source) -> Value:
+        """Returns this trip's tile of an old value, or with no tiling, all of it."""
         if tiling is None:
             return self.whole(value)
         if value in self.tiles and self.split.made[value] == tiling:
@@ -149,7 +164,7 @@ class Writer:
         """Returns what a site reads at one port: a tile, a term or a whole array."""
         value, tiled, source = site.operands[port], self.split.tiled.get(site), site.op.source
         if tiled is None or port not in tiled.linear:
-            return self._read(value, tiled.tilings[port] if tiled else None, source)
+            return self.read(value, tiled.tilings[port] if tiled else None, source)
         if value in self.tiles and self.split.is_term(value):
             return self.tiles[value]
         term = self._converted(self.whole(value), value.type.as_terms().dtype, source)
@@ -250,7 +265,7 @@ class Writer:
         for writer, region in zip(writers, regions, strict=True):
             region.params += [writer.wholes.get(value) or Value(param.type) for value, param in fetched.items()]
             region.results += [
-                writer.tiles.get(value) or call(partial(_zeros, tile.type), [], cond.source, region.ops)
+                writer.tiles.get(value) or call(partial(zeros, tile.type), [], cond.source, region.ops)
                 for value, tile in live_outs.items()
             ]
         self.tiles.update((value, Value(tile.type)) for value, tile in live_outs.items())
@@ -259,6 +274,7 @@ class Writer:
         self.ops.append(Cond(operands, results, source=cond.source, regions=tuple(regions)))
 
 
-def _zeros(array: ArrayType) -> jax.Array:
+def zeros(array: ArrayType) -> jax.Array:
+    """Returns an array of any type, even one of keys, whose stored bits are zero."""
     stored = stored_type(array)
     return from_stored(lax.full(stored.shape, 0, stored.dtype), array)

@@ -82,7 +82,11 @@ class Explanation:
             for value, (first, last) in self.solver.liveness.buffers.items()
             if first <= point <= last
         ]
-        for edge, (first, last) in zip(self.problem.edges, self.solver.copy_ranges, strict=True):
+        for node, port, (first, last) in self.solver.scratch_ranges:
+            if first <= point <= last:
+                live.append(replace(self.buffer(node, port), kind=BufferKind.TEMPORARY))
+        for number, (first, last) in self.solver.copy_ranges:
+            edge = self.problem.edges[number]
             if first <= point <= last and len(set(self.ends(edge))) > 1:
                 live.append(replace(self.buffer(edge.consumer, edge.consumer_port), kind=BufferKind.COPY))
         return sorted(live, key=lambda each: -each.bytes)

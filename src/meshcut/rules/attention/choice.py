@@ -6,7 +6,13 @@ from typing import Any, NamedTuple
 from meshcut.hardware.target import Target, WorkKind
 from meshcut.rules.attention.operation import HIDING_FILL, Form
 
-_KINDS = {"cudnn": WorkKind.CUDNN_ATTENTION, "exact": WorkKind.EXACT_ATTENTION, "loop": WorkKind.ATTENTION}
+KERNELS = {
+    "cudnn": WorkKind.CUDNN_ATTENTION,
+    "flash": WorkKind.EXACT_ATTENTION,
+    "exact": WorkKind.EXACT_ATTENTION,
+    "loop": WorkKind.ATTENTION,
+}
+"""The kernels, fastest first, with their prices. "flash" is "exact" without the sweep for each row's mean gradient."""
 _WIDE_HEADS_ON_HOPPER = ((192, 128), (256, 256))
 """The features of the keys and the values for which cuDNN has a gradient there, besides those up to 128."""
 
@@ -32,29 +38,30 @@ class Case(NamedTuple):
         return Case(form, q.dtype.name, q.shape[-4], k.shape[-3], features, 0 in (*q.shape, *v.shape), by_head)
 
     def kernel(self, target: Target) -> str:
-        """Returns "cudnn", "exact" or "loop"."""
-        return next((name for name in ("cudnn", "exact") if not self.obstacle(name, target)), "loop")
+        """Returns the name of the first of `KERNELS` that may compute this."""
+        return next(name for name in KERNELS if name == "loop" or not self.obstacle(name, target))
 
     def kind_on(self, target: Target) -> WorkKind:
-        return _KINDS[self.kernel(target)]
+        return KERNELS[self.kernel(target)]
 
     def obstacle(self, kernel: str, target: Target) -> str:
         """Returns why a kernel does not compute this, as a clause that follows "because", or else "" if it does."""
         form = self.form
         obstacles = {
             "it failed its trial on this kind of GPU": kernel in target.failed_kernels,
-            f"of --attention {target.attention}": target.attention in ("loop", "exact" if kernel == "cudnn" else ""),
+            f"of --attention {target.attention}": target.attention in ("loop", "exact") and target.attention != kernel,
             "it does not run on this kind of device": not target.may_use(kernel),
             "an operand is empty": self.is_empty,
-            "the scores have a bias": form.has_bias,
-            "the mask is an array that is no range of keys": form.has_mask or self.masks_vary_by_head,
+            "the range of keys differs between heads": self.masks_vary_by_head,
             "the scale or the cap is not above zero": form.scale <= 0 or form.cap < 0,
             "the code asks for a higher precision": form.precision is not None,
         }
-        obstacles |= self._for_cudnn(target) if kernel == "cudnn" else self._for_exact()
+        obstacles |= self._for_cudnn(target) if kernel == "cudnn" else self._for_ours()
+        is_allowed = form.is_coarse or kernel in ("exact", target.attention)
+        obstacles["it is less exact than the code"] = not is_allowed
         return next((reason for reason, applies in obstacles.items() if applies), "")
 
-    def _for_exact(self) -> dict[str, bool]:
+    def _for_ours(self) -> dict[str, bool]:
         return {
             f"the operands are {self.dtype}, and not bfloat16": self.dtype != "bfloat16",
             "the cap is over 1,000": self.form.cap > 1000,  # Its tanh is right only to about 1e-7.
@@ -68,10 +75,13 @@ class Case(NamedTuple):
         is_covered = is_causal and self.queries == self.keys and form.fill <= HIDING_FILL
         is_narrow = width == value_width <= 128 and width % 8 == 0
         is_wide = target.is_hopper and self.features in _WIDE_HEADS_ON_HOPPER
+        is_window = bool(form.band and form.band.lowest > 1 - self.keys)
+        has_rival = target.attention == "auto" and not self.obstacle("flash", target)
         return {
             f"the operands are {self.dtype}": self.dtype == "float32",
             "the mask is not just causal or a window, or the queries are split": bool(form.ranges and not is_covered),
-            "the scores have a cap or a sink": bool(form.cap or form.has_sink),
+            "the mask is an array that is no range of keys": form.has_mask,
+            "the scores have a bias, a cap or a sink": bool(form.has_bias or form.cap or form.has_sink),
             "it has no heads of this width": not (is_narrow or is_wide),
-            "it is less exact than the code": not form.is_coarse and target.attention != "cudnn",
+            "its backward pass also visits the scores outside a window": is_window and has_rival,
         }

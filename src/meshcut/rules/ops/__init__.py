@@ -1,6 +1,6 @@
 """Holds the rules and decompositions for JAX's primitives. Importing a module registers those that it defines."""
 
-from meshcut.rules.ops import (  # noqa: F401
+from meshcut.rules.ops import (
     attention,
     convolution,
     cudnn_attention,

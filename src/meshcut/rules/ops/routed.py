@@ -72,6 +72,8 @@ def expert_block(op: Op) -> Rule:
     passes = 1 + headroom + headroom * _bytes(inner) / _bytes(given + returned)
     uses, values = code.users(), (*code.params, *code.results)
     touched = {port: passes if x in (*given, *returned) else len(uses[x]) for port, x in enumerate(values)}
+    # Rows are held as they arrive and again in their groups. The last layer's sums are still on their way.
+    scratch = [port for port, x in enumerate(values) for _ in range(2 if x in given else x in code.results)]
     return Rule(
         list(map(dims, code.params)),
         list(map(dims, code.results)),
@@ -80,6 +82,7 @@ def expert_block(op: Op) -> Rule:
         lower=lower,
         keeps_operands_narrow=True,
         touched=touched,
+        scratch=scratch,
         travelling_operands=first_matrix,
     )
 

@@ -133,11 +133,14 @@ def update_row(op: Op) -> Rule:
 
     def lower(context: ShardContext, stack: jax.Array, row: jax.Array, is_wanted: jax.Array, new: jax.Array) -> Any:
         for n in range(len(stack)):
-            old = _row(stack, n, own := row[n])
-            updated = lax.reshape(_at(new, n), old.shape)
+            own, updated, wanted = row[n], lax.reshape(_at(new, n), (1, 1, *stack.shape[2:])), is_wanted[n]
+            if reduce_op and (apart := context.kernel("apart")):
+                # A GPU would else add inside the matmul, which takes two copies of the old row and one of the new.
+                own, updated, wanted = map(apart, (own, updated, wanted))
+            old = _row(stack, n, own)
             if reduce_op:
                 updated = COMBINE[reduce_op](old, updated)
-            updated = lax.select(is_wanted[n], updated, old)
+            updated = lax.select(wanted, updated, old)
             stack = lax.dynamic_update_slice(stack, updated, _corner(stack, n, own), allow_negative_indices=False)
         return stack
 

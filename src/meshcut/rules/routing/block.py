@@ -81,7 +81,8 @@ class Strands:
                 self.partial[result] = read - set(self.had(result))
         doubled = {each for value, _ in self._leaders for each in self.had(value) if self.had(value).count(each) > 1}
         # A matmul that lacked the strand would be repeated by all the devices that split it.
-        in_all = [{each for x in (*op.operands, *op.results) for each in self.had(x)} for op in block.matmuls]
+        costly = [op for op in block.matmuls if not op.params.get("is_bias")] or block.matmuls
+        in_all = [{each for x in (*op.operands, *op.results) for each in self.had(x)} for op in costly]
         usable = set.intersection(*in_all) - doubled - set(map(self.of, whole))
         self.splittable = [each for each in dict.fromkeys(map(self.of, list(self._leaders))) if each in usable]
 

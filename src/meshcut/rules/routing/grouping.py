@@ -65,10 +65,10 @@ class Queues:
         places = lax.iota(np.int32, len(numbers))
         self._numbers = jnp.where((numbers >= 0) & (numbers < count), numbers, count)
         # The position is a second key, because XLA's own stable sort needs much more scratch memory.
-        keys, self.order = lax.sort([self._numbers, places], is_stable=False, num_keys=2)
+        self.keys, self.order = lax.sort([self._numbers, places], is_stable=False, num_keys=2)
         self.places: jax.Array = jnp.zeros_like(places).at[self.order].set(places, unique_indices=True)
         """Each row's place in `order`."""
-        edges = jnp.sum(keys < lax.iota(np.int32, count + 1)[:, None], axis=1, dtype=np.int32)
+        edges = jnp.sum(self.keys < lax.iota(np.int32, count + 1)[:, None], axis=1, dtype=np.int32)
         self._starts, self.lengths = edges[:-1], jnp.diff(edges)
 
     def rows(self, queues: jax.Array, first: Any, slots: int) -> jax.Array:
@@ -103,7 +103,7 @@ def by_sorting(ragged_dot: Matmul, code: Code, experts: jax.Array, count: int, r
         numbers = lax.RaggedDotDimensionNumbers((summed, ((), ())), [0], groups)
         return ragged_dot(x, other, queues.lengths, ragged_dot_dimension_numbers=numbers, **params)
 
-    made = code(matmul, [rows_at(x, queues.order) for x in rows], matrices)
+    made = code(_with_biases(matmul, queues.keys, count), [rows_at(x, queues.order) for x in rows], matrices)
     return made._replace(rows=[rows_at(x, queues.places) for x in made.rows])
 
 
@@ -122,9 +122,28 @@ def by_aligned_tiles(
         dtype = np.dtype(params["preferred_element_type"])
         return kernel(x, other, tiles * ALIGNED_ROWS, is_transposed=is_transposed, dtype=dtype.name)
 
-    made = _on_slots(code, matmul, chosen, rows, matrices)
+    made = _on_slots(code, _with_biases(matmul, owners, count), chosen, rows, matrices)
     places = queues.slot_of_each_row(firsts * ALIGNED_ROWS)
     return made._replace(rows=[rows_at(x, _apart(places, number)) for number, x in enumerate(made.rows)])
+
+
+def _with_biases(matmul: Matmul, owners: jax.Array, count: int) -> Matmul:
+    """Extends a matmul to biases. The rows come in equal tiles, and `owners` has the group of each, in rising order."""
+
+    def either(x: jax.Array, other: jax.Array, is_bias: bool = False, **params: Any) -> jax.Array:
+        if not is_bias:
+            return matmul(x, other, **params)
+        dtype, tile = params["preferred_element_type"], len(x) // len(owners)
+        if other.ndim == 3:
+            return (x * jnp.repeat(rows_at(other[:, 0], owners), tile, axis=0)).astype(dtype)
+        terms = (x.astype(dtype) * other.astype(dtype)).reshape(len(owners), tile, other.shape[1]).sum(axis=1)
+        if tile == 1:
+            return jax.ops.segment_sum(terms, owners, count, indices_are_sorted=True)[:, None]
+        # Tiles are few, and a GPU's scatter is slow when its order is fixed.
+        is_own = owners == lax.iota(np.int32, count)[:, None]
+        return jnp.where(is_own[:, :, None], terms, 0).sum(axis=1, keepdims=True)
+
+    return either
 
 
 def _apart(places: jax.Array, number: int) -> jax.Array:
@@ -167,7 +186,8 @@ def by_tiles(
         expert = jnp.sum(ends[:-1] <= number, dtype=np.int32)
         own = partial(lax.dynamic_slice_in_dim, start_index=expert, slice_size=1, allow_negative_indices=False)
         chosen = queues.rows(expert[None], (number - own(ends) + own(tiles)) * size, size)
-        new = _on_slots(code, _matmul_of_tile, chosen, rows, list(map(own, matrices)))
+        matmul = _with_biases(_matmul_of_tile, jnp.zeros(1, np.int32), 1)
+        new = _on_slots(code, matmul, chosen, rows, list(map(own, matrices)))
         made = made or Made(_zeros(len(experts), new.rows), _zeros(count, new.sums))
         pairs = zip(made.sums, new.sums, strict=True)
         sums = [lax.dynamic_update_slice_in_dim(total, own(total) + term, expert, 0) for total, term in pairs]

@@ -5,6 +5,7 @@
 
 `x` is [rows, depth], `y` is [rows, columns], and `experts` is int32 [rows]. `w` is [count, depth, columns], or with
 `is_transposed` [count, columns, depth]. A row whose expert is not in `range(count)` gives zeros, whatever it holds.
+With `is_bias` the depth is one, and the products are taken element by element, so that nothing is rounded for a kernel.
 
 Rows never meet but in a sum, so they can be split over devices and microbatches like those of any matmul.
 """
@@ -26,6 +27,8 @@ ROUTED = (routed_dot_p.name, routed_outer_p.name)
 
 def suits_kernel(matmul: Op) -> bool:
     """Returns whether the grouped kernel for GPUs takes the types of a routed or a ragged matmul."""
+    if matmul.params.get("is_bias"):
+        return True  # It needs none.
     left, right, result = (each.dtype.name for each in (*matmul.operands[:2], *matmul.results))
     return left == right and left in ("bfloat16", "float16") and result in (left, "float32")
 

@@ -150,11 +150,15 @@ class BucketHistory:
         return end
 
     def _read_end(self) -> _End:
-        recent, version = b"", None
-        with contextlib.suppress(FileNotFoundError):
-            recent, version = self._bucket.get("events.jsonl")
-        numbers = (int(name[:6]) for name in self._bucket.names("events") if re.fullmatch(r"[0-9]{6}\.jsonl", name))
-        if segments := max(numbers, default=-1) + 1:  # A segment is made first, and events.jsonl is emptied later.
+        """Reads events.jsonl again until no segment has come meanwhile, since its lines could be in any of those."""
+        segments, before = self._known_segments, -1
+        while segments != before:
+            recent, version, before = b"", None, segments
+            with contextlib.suppress(FileNotFoundError):
+                recent, version = self._bucket.get("events.jsonl")
+            names = (name for name in self._bucket.names("events") if re.fullmatch(r"[0-9]{6}\.jsonl", name))
+            segments = max((int(name[:6]) for name in names), default=-1) + 1
+        if segments:  # A segment is made first, and events.jsonl is emptied later.
             last = self._segment(segments - 1)
             recent = b"" if last.startswith(recent) else recent.removeprefix(last)
         return _End(segments, recent, version)

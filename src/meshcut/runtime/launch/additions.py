@@ -109,11 +109,12 @@ class PlanAdditions:
     def _trace(self, name: str) -> tuple[TracedFunction, bool]:
         with self.tracing():
             traced = self.reshaper.trace(name)
-        return traced, self.recorded.get(name) in (None, _graph_hash(traced))
+        earlier = (self.to_record(name) | self.recorded).get(name)
+        return traced, not earlier or earlier == _graph_hash(traced)
 
     def _require_as_at_start(self, function: str) -> None:
         """Refuses a function that reads something which has changed since the run began. PyTorch's has its tape."""
-        if self.job.dialect or self.options.saved:
+        if self.job.frontend.dialect or self.options.saved:
             return
         first = name_with_shapes(function, [leaf.shape for leaf in self.bundle.batch_of(function)])
         now, stored = self._trace(first)[0].fingerprint, PlanFile.decode(self._plan_file).functions.get(function)

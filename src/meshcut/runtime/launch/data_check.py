@@ -1,6 +1,6 @@
 """Refuses a `batch` that is not a function of its step, and a resume whose first or last batch is not its commit's.
 
-The batches in between are left to the audit, which runs beside the training (see job/audit.py).
+The batches in between are left to the recheck, which runs beside the training (see job/recheck.py).
 
 The commit's hashes were made by batch loaders, whose libraries are set up to round floats alike on every machine. The
 command's may round differently. So a difference that it finds counts only if a process like theirs finds it too.
@@ -42,8 +42,8 @@ from meshcut.runtime.config import JobSource, Program
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.runtime.launch.request import Training
 from meshcut.runtime.loader import cpu_features, rehash, unseen_errors
-from meshcut.runtime.protocol.audit import AuditRequest, chain_ends
-from meshcut.runtime.protocol.coordinator.auditing import explain_change
+from meshcut.runtime.protocol.coordinator.rechecking import explain_change
+from meshcut.runtime.protocol.recheck import RecheckRequest, chain_ends
 from meshcut.sharding import Mesh
 from meshcut.system import orphans, processes
 
@@ -72,9 +72,9 @@ class DataCheck:
                 require_steady_leaves(lent, training.steps)
 
         with recording_sources() as called:
-            if job.prepare_batches and is_new:
+            if is_new:
                 with user_code("running batch(0)", remedy=""):
-                    job.prepare_batches(check)
+                    job.frontend.prepare_batches(check)
             self.data_hash = _hash_first_batch(job, self.sample)
             """The `Invocation.data_hash` to record. It stays the run's own while the data does."""
         with Refusals() as refusals:
@@ -104,7 +104,7 @@ class DataCheck:
         self.commit_of_other_data: commits.Save | None = None
         """The commit, if the run may go on from it with other batches."""
         shares_iterator = any(isinstance(each, Streamed) and each.has_one_iterator for each in every)
-        self.audit = AuditRequest(
+        self.recheck = RecheckRequest(
             log.generation,
             step=record.chain.last if record and not (beginning.borrowed or record.chain.is_empty) else None,
             is_waived="data" in training.allow_changes,
@@ -130,8 +130,8 @@ class DataCheck:
             return None
         stored = self._stored
         if self._going_on.is_told_to_move(stored.now):
-            self.audit = replace(self.audit, is_waived=True)
-        if self.audit.is_waived or borrowed:
+            self.recheck = replace(self.recheck, is_waived=True)
+        if self.recheck.is_waived or borrowed:
             self._allow_change()
             return None
         if not self._start or not record:
@@ -153,7 +153,7 @@ class DataCheck:
         )
         self.data_hash = self._recorded_hash or self.data_hash
         if not record.cursors and stored.first.since:  # An earlier release has moved it, by rules that are gone.
-            self.audit = replace(self.audit, is_waived=True)
+            self.recheck = replace(self.recheck, is_waived=True)
             self._begin_new_chain(self.cursors.now)
         return None
 
@@ -177,7 +177,7 @@ class DataCheck:
             return self._record.cursors
         if self._step and parent and parent.cursor:  # A fork's first commit has no data of its own.
             return Cursors.beginning(self._step, parent.cursor)
-        seed, own_seeds = self._training.seed, self._job.seeds() if self._job.seeds else ()
+        seed, own_seeds = self._training.seed, self._job.frontend.seeds()
         return Cursors.beginning(self._step, Cursor(mixed(seed, *own_seeds) if own_seeds else seed))
 
     def _as_the_run_went_on(self) -> Cursor:
@@ -245,8 +245,8 @@ class DataCheck:
         return {}
 
 
-def audit_alone(program: Program, log: commits.CommitLog, is_stopped: Callable[[], object]) -> None:
-    """Audits a finished run on this machine, for a command whose agents have all gone. It returns early if stopped."""
+def recheck_alone(program: Program, log: commits.CommitLog, is_stopped: Callable[[], object]) -> None:
+    """Rechecks a finished run on this machine, for a command whose agents have all gone. A stop ends it early."""
     log.refresh()
     for end in chain_ends(log):
         assert end.commit.data
@@ -254,12 +254,14 @@ def audit_alone(program: Program, log: commits.CommitLog, is_stopped: Callable[[
             if program.code is None:
                 raise _Failed("this machine's agent has left")
             source = replace(program.job, mesh=end.batch_mesh.sizes)
-            change = _ask_as_a_loader(rehash.Request(source, program.code, end.commit.data, "audit"), is_stopped).change
+            change = _ask_as_a_loader(
+                rehash.Request(source, program.code, end.commit.data, "recheck"), is_stopped
+            ).change
         except _Failed as why:
             raise MeshcutError(f"The earlier batches could not be checked: {why}. Run the command again.") from None
         if change:
             raise MeshcutError(
-                explain_change(change, min([*(log.audit.steps_held if log.audit else ()), end.commit.step]))
+                explain_change(change, min([*(log.recheck.steps_held if log.recheck else ()), end.commit.step]))
             )
 
 

@@ -11,6 +11,7 @@ from meshcut.job import Job
 from meshcut.job.model_folder import ModelFolder
 from meshcut.job.saved_leaves import ORIGINS, UNPROVED
 from meshcut.runtime.launch.beginning import Beginning
+from meshcut.support.contexts import setting
 
 
 def describe_model(
@@ -23,27 +24,21 @@ def describe_model(
     """An adapter goes without its base only if the checksums show that the base which it names has the run's values."""
     earlier = beginning.run.invocation.model if beginning.checkpoint and beginning.run else ""
     is_untold = earlier == upgrade.SHARED_DESCRIPTION  # Those releases did not note what they had trained of a base.
-    token = UNPROVED.set((lambda: beginning.leaves) if is_untold else find_unproved)
-    try:
+    with setting(UNPROVED, (lambda: beginning.leaves) if is_untold else find_unproved):
         return _describe(job, weights, beginning, storage)
-    finally:
-        UNPROVED.reset(token)
 
 
 def _describe(
     job: Job, weights: commits.InitialWeights | None, beginning: Beginning, storage: Storage
 ) -> ModelFolder | None:
     """A folder leaves out a frozen weight only if the job's own file has it, and no earlier job has trained it."""
-    if not (model_folder := job.model_folder):
+    if not (model_folder := job.frontend.model_folder):
         return None
     origins = {leaf: array.path for leaf, array in (weights.absent | weights.arrays).items()} if weights else {}
 
     def describe(changed: Iterable[str]) -> ModelFolder:
-        token = ORIGINS.set(origins | dict.fromkeys(changed, ""))
-        try:
+        with setting(ORIGINS, origins | dict.fromkeys(changed, "")):
             return model_folder()
-        finally:
-            ORIGINS.reset(token)
 
     if not (beginning.checkpoint and (run := beginning.run)):
         return describe(())

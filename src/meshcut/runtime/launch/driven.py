@@ -11,6 +11,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from functools import partial
 from typing import Any
 
@@ -74,7 +75,7 @@ class DrivenRun:
 
     @property
     def is_in_observer(self) -> bool:
-        """Whether this thread is inside an observer or the audit's `batch`, and so inside one of these methods."""
+        """Whether this thread is inside an observer or the recheck's `batch`, and so inside one of these methods."""
         return self._observing_thread == threading.get_ident()
 
     def raise_observers_error(self) -> None:
@@ -89,12 +90,15 @@ class DrivenRun:
 
     def begin(self, request: Request) -> Callable[[], Answer]:
         """Passes on a request, and returns what waits for its answer. That may be called once, or never."""
-        return partial(self._answer, self._service.ask(request))
+        return partial(self._answer, request, self._service.ask(request))
 
-    def _answer(self, replies: "queue.Queue[Any]") -> Answer:
-        while (reply := self._await(replies)) is None:
-            pass
-        return self._unwrap(reply)
+    def _answer(self, request: Request, replies: "queue.Queue[Any]") -> Answer:
+        while True:
+            while (reply := self._await(replies)) is None:
+                pass
+            if isinstance(reply, BaseException) or not _is_lost(reply):
+                return self._unwrap(reply)
+            replies = self._service.ask(request)  # Only leaves of the state can be lost, and they are still there.
 
     def close(self, is_patient: bool = True) -> TrainResult:
         """Commits the steps so far, and ends the run.
@@ -159,7 +163,8 @@ class DrivenRun:
     def _unwrap(self, reply: Reply | BaseException) -> Answer:
         if isinstance(reply, BaseException):
             raise reply
-        return self._service.parcels.assemble(reply.order, reply.results) if reply.order else Answer([], 0, 0)
+        results = {ranks: x.result() if isinstance(x, Future) else x for ranks, x in reply.results.items()}
+        return self._service.parcels.assemble(reply.order, results) if reply.order else Answer([], 0, 0)
 
     def _pass_on(self, observer: Observer, event: Event) -> None:
         if self._supervisor.ident:
@@ -191,6 +196,11 @@ class DrivenRun:
         while self._supervisor.is_alive():  # It may be waiting for the job's `decode`.
             self._errands.cancel_waiting()
             self._supervisor.join(0.01)
+
+
+def _is_lost(reply: Reply) -> bool:
+    """Waits for the results that are still on their way, and tells whether any has failed to arrive."""
+    return any(isinstance(each.exception(), OSError) for each in reply.results.values() if isinstance(each, Future))
 
 
 def _check_drivable(training: Training, cluster: Cluster) -> None:

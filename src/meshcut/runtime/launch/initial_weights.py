@@ -69,7 +69,7 @@ def choose_start(
     it does not matter what `init` makes of them.
     """
     declared = parse_sources(job.init_from)
-    if not (given or remembered or declared or job.init_reading):
+    if not (given or remembered or declared or job.frontend.init_reading):
         return None
     graph = _init_of(job, options)
     if not (given or remembered or declared or graph.reads):
@@ -82,7 +82,7 @@ def choose_start(
     refuse_unscaled_codes(choice)  # What the job's own code reads, it also scales in its own way.
     choice.add(_reads_of(graph))
     given = given + narrowed if given else remembered  # Sources that are recorded together must agree.
-    if job.init_reading and (given or declared) and not committed:
+    if job.frontend.init_reading and (given or declared) and not committed:
         _fit_to_a_new_run(job, graph, choice, options)
     _refuse_if_made_anew(graph, choice, committed)
     while True:
@@ -339,7 +339,9 @@ def _refuse_if_stale(derivation: Derivation, choice: WeightChoice, committed: Co
 
 def _made_by_steps(job: Job, graph: InitGraph) -> list[str]:
     """Returns the leaves of a PyTorch job that are not the model's. Whatever they follow from has been recorded."""
-    return [name for name in graph.leaves if job.dialect and _part_of(name) not in ("params", "buffers", "kept")]
+    return [
+        name for name in graph.leaves if job.frontend.dialect and _part_of(name) not in ("params", "buffers", "kept")
+    ]
 
 
 def _refuse_if_unseen(

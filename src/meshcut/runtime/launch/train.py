@@ -241,7 +241,7 @@ def launch(
                 raise commits.Damaged(damage)
             idle = f"Nothing is left to do: step {latest.step} is committed, and --steps is the total."
             reporter.record("resume", step=latest.step, generation=log.generation)
-            if not prepared.audit.is_owed(log.audit) and not (log.audit and log.audit.is_open):
+            if not prepared.recheck.is_owed(log.recheck) and not (log.recheck and log.recheck.is_open):
                 reporter.note(idle)
                 return reporter.result(bundle, Outcome(latest.step, latest.digest), stopped_by=None)
 
@@ -285,14 +285,14 @@ def conclude(launched: Launched) -> TrainResult:
         reporter.note(f"Only this disk's copy of the commit is verified, and it may be the last: {outcome.unverified}.")
     if storage.is_shared:
         confirm_outcome(training, log, outcome.committed_step)
-    if outcome.unaudited == "no machines":
-        from meshcut.runtime.launch.data_check import audit_alone
+    if outcome.unchecked == "no machines":
+        from meshcut.runtime.launch.data_check import recheck_alone
 
         reporter.note("No agent is left to check the earlier batches, so this command does.")
-        audit_alone(prepared.program, log, lambda: signals.received)
+        recheck_alone(prepared.program, log, lambda: signals.received)
     # A standby gets no signal when the leader is stopped, but it must not exit as if the run were done.
     is_unfinished = outcome.committed_step is None or outcome.committed_step < training.steps
-    is_unfinished = is_unfinished or outcome.unaudited == "stopped"
+    is_unfinished = is_unfinished or outcome.unchecked == "stopped"
     stopped_by = signals.received or (signal.SIGTERM.value if is_unfinished else None)
     if storage.is_shared and not stopped_by:
         collect_the_rest(storage, log)

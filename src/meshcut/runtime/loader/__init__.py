@@ -10,5 +10,5 @@ The loader builds the job in its project's copy, and hashes each batch so that i
 For a job that has no file, it asks the process that called `train` for each batch instead (`remote_job`),
 whose own thread makes it (`errands`).
 An error there that the caller is not shown waits in `unseen_errors` for the next run.
-After a resume, an `auditor` beside it makes the earlier batches again.
+After a resume, a `rechecker` beside it makes the earlier batches again.
 """

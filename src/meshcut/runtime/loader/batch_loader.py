@@ -5,6 +5,7 @@ ring buffer. It holds no state that matters, so the agent replaces one that dies
 """
 
 import contextlib
+import gc
 import itertools
 import logging
 import os
@@ -183,6 +184,7 @@ class BatchLoader:
                 job = _load(source)
                 _prepare_batches(job, source)
                 self._job = job
+                gc.collect()  # Now, while the command plans. The first scans of all that is new take seconds.
                 return identity
         return None
 
@@ -255,8 +257,7 @@ class BatchLoader:
             self._job.feeds_workers = True
         with self._reading_for(request).batch(step - 1) as made:
             made_all.append(make("batch", step - 1))
-        if confirm := getattr(self._job, "confirm_step", None):
-            confirm(step - 1)
+        self._job.frontend.confirm_step(step - 1)
         if program.evaluates_after(step) and has_evaluate:
             made_all.append(make("eval_batch", step))
         hashes = replace(_joined(made_all), reached=made.reached())
@@ -371,9 +372,9 @@ class _LoadedRows:
 
 
 def _prepare_batches(job: Any, source: JobSource) -> None:
-    if isinstance(job, Job) and job.prepare_batches:
+    if isinstance(job, Job):
         with as_target(source.accelerator):
-            job.prepare_batches()
+            job.frontend.prepare_batches()
 
 
 def die_at_stop_signals() -> None:

@@ -17,12 +17,12 @@ from meshcut.data.reading import Reading, feed_of
 from meshcut.data.sources import Source, recording_sources
 from meshcut.errors import MeshcutError
 from meshcut.job import as_target, hashing
-from meshcut.job.audit import ChainAudit, describe_change
 from meshcut.job.hashes import DataRecord, hash_of_batch
+from meshcut.job.recheck import ChainRecheck, describe_change
 from meshcut.project.code import JobCode
 from meshcut.runtime.config import JobSource
 from meshcut.runtime.loader.batch_loader import build_from_file
-from meshcut.runtime.protocol.coordinator.auditing import REPORT_EVERY_S
+from meshcut.runtime.protocol.coordinator.rechecking import REPORT_EVERY_S
 from meshcut.system import processes
 from meshcut.system.streams import drop_unwritable_output
 
@@ -33,7 +33,7 @@ class Request(msgspec.Struct, frozen=True):
     source: JobSource
     code: JobCode
     record: DataRecord
-    task: Literal["ends", "audit", "fingerprints"] = "ends"
+    task: Literal["ends", "recheck", "fingerprints"] = "ends"
     """Whether to compare the first and the last batch, or all of them, or only to hash the sources of the feed."""
 
 
@@ -57,7 +57,9 @@ def main(file: Path) -> None:
             if request.task == "fingerprints":
                 answer = Answer(fingerprints=hashing.fingerprints_of(job))
             else:
-                answer = Answer(_audit(job, record) if request.task == "audit" else compare_ends(job, sources, record))
+                answer = Answer(
+                    _recheck(job, record) if request.task == "recheck" else compare_ends(job, sources, record)
+                )
     except MeshcutError as error:
         answer = Answer(f"an earlier batch can no longer be made. {error}")
     file.write_bytes(msgspec.msgpack.encode(answer))
@@ -74,16 +76,16 @@ def compare_ends(job: Any, sources: Iterable[Source], record: DataRecord) -> str
         return str(changed).removesuffix(".")
 
 
-def _audit(job: Any, record: DataRecord) -> str | None:
-    audit, reported_at = ChainAudit(record.chain, record.chain.first - 1, 0), time.monotonic()
+def _recheck(job: Any, record: DataRecord) -> str | None:
+    recheck, reported_at = ChainRecheck(record.chain, record.chain.first - 1, 0), time.monotonic()
     reading = Reading(job.batch, hashing.first_cursor(job, record))
-    while not audit.changed and (steps := audit.hand_out(began_at := time.monotonic())):
+    while not recheck.changed and (steps := recheck.hand_out(began_at := time.monotonic())):
         totals = (hashing.batch_totals(job, step, reading, record.chain) for step in range(steps[0], steps[1] + 1))
-        audit.answer(steps[0], list(map(hash_of_batch, totals)), time.monotonic() - began_at)
+        recheck.answer(steps[0], list(map(hash_of_batch, totals)), time.monotonic() - began_at)
         if time.monotonic() - reported_at >= REPORT_EVERY_S:
             reported_at = time.monotonic()
-            print(f"The batches are checked up to step {audit.checked:,} of {record.chain.last:,}.", file=sys.stderr)
-    return describe_change(audit.changed) if audit.changed else None
+            print(f"The batches are checked up to step {recheck.checked:,} of {record.chain.last:,}.", file=sys.stderr)
+    return describe_change(recheck.changed) if recheck.changed else None
 
 
 if __name__ == "__main__":

@@ -27,6 +27,7 @@ from meshcut.errors import BadInput, DataFault, MeshcutError
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
 from meshcut.job import Job, named_leaves
+from meshcut.job.frontend import Frontend
 from meshcut.job.hashing import corpora_of
 from meshcut.job.target_devices import on_host
 from meshcut.job.user_code import user_code
@@ -53,7 +54,7 @@ class Request(msgspec.Struct):
     reading: tuple[str, Cursor] | None = None
     """The key and the cursor of the reading for which the batch is asked for, if there is one."""
     is_trained_on: bool = False
-    """Whether workers will take a step on the batch, as they do not on an audit's."""
+    """Whether workers will take a step on the batch, as they do not on a recheck's."""
 
 
 class Reply(msgspec.Struct):
@@ -76,10 +77,12 @@ class Reply(msgspec.Struct):
 class RemoteJob:
     """Stands in for the job in a batch loader. Its batches are flat dictionaries, keyed by leaf name."""
 
+    frontend = Frontend()
+
     def __init__(self, address: rpc.Address, secret: rpc.Secret) -> None:
         self._channel = rpc.connect_blocking(address, secret, Reply | bytes, BATCH_TIMEOUT_S)
         self.feeds_workers = False
-        """Whether the caller has to confirm the step of each batch (`Job.confirm_step`)."""
+        """Whether the caller has to confirm the step of each batch (`Frontend.confirm_step`)."""
         self._held_at = -math.inf
 
     @property
@@ -218,7 +221,7 @@ def _make(job: Job, request: Request, readings: Readings) -> Reply:
     placing = readings.of(*request.reading).batch(request.step) if request.reading else contextlib.nullcontext()
     with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as made:
         arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
-        if request.is_trained_on and request.reading and job.confirm_step:
-            job.confirm_step(request.step)
+        if request.is_trained_on and request.reading:
+            job.frontend.confirm_step(request.step)
     leaves = {name: (array.dtype.name, array.shape, array.tobytes()) for name, array in arrays.items()}
     return Reply(leaves, reached=made.reached() if made else Reached())

@@ -25,5 +25,3 @@ from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.machine import Coordinator
 from meshcut.runtime.protocol.messages import Timing
 from meshcut.runtime.protocol.worker_lease import WorkerLease
-
-__all__ = ["Agent", "Coordinator", "CoordinatorConfig", "Timing", "WorkerLease"]

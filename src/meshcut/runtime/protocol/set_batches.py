@@ -161,6 +161,7 @@ class MeshSets:
         self._machines = machines
         self._offered: dict[int, dict[str, tuple[str, BatchHashes]]] = {}
         self._stuck: dict[str, int | None] = {}
+        self._late_since: dict[tuple[int, int], float] = {}
 
     def hear(self, agent: str, offer: SetOffer) -> bool:
         """Takes a machine's offer, and returns whether all now have the next batch."""
@@ -187,8 +188,11 @@ class MeshSets:
                 self.grant = SetGrant(self.grant.last + 1)
         return self.grant != before
 
-    def give_up_if_stuck(self, step: int) -> bool:
-        """Makes the grant final if a batch of this step's evaluation is late, and returns whether it did."""
-        if is_due := step in self._stuck.values() and not self.grant.is_final:
+    def give_up_if_stuck(self, step: int, now: float, patience_s: float) -> bool:
+        """Makes the grant final if a batch of this step's evaluation has been late that long, and says so."""
+        if step not in self._stuck.values() or self.grant.is_final:
+            return False
+        since = self._late_since.setdefault((step, self.grant.last), now)
+        if is_due := now - since >= patience_s:
             self.grant = SetGrant(self.grant.last, is_final=True)
         return is_due

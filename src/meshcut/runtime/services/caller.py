@@ -20,7 +20,7 @@ import numpy as np
 from meshcut import rpc
 from meshcut.errors import MeshcutError
 from meshcut.runtime.config import Hello
-from meshcut.runtime.loader.parcels import Parcels
+from meshcut.runtime.loader.parcels import Parcels, leaves_in
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.caller import Action, Caller, Reply, Request, SendOrder
 from meshcut.runtime.protocol.calls import Attending, LargeResults, Piece, Standing, Wishes
@@ -124,12 +124,16 @@ class CallerService:
             self._stop_sending(channel)
 
     async def _receive_large(self, channel: rpc.Channel, results: LargeResults) -> None:
-        """Takes results as if they had come on their agent's own connection, which is ended if they are lost."""
+        """Takes results as if they had come on their agent's own connection, which is ended if they are lost.
+
+        Leaves of the state count at once, as a future, so that the workers can write the next while these travel.
+        """
         if not (link := self._agents.get(results.ranks)):
             return
         try:
-            receiving = in_background(partial(receive_large, channel.detach(), results), "receive-results")
-            data = await asyncio.wrap_future(receiving)
+            data: Any = in_background(partial(receive_large, channel.detach(), results), "receive-results")
+            if not leaves_in(results.order.function):
+                data = await asyncio.wrap_future(data)
         except OSError:
             link.abort()
         else:

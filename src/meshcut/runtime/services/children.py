@@ -75,7 +75,7 @@ class Children:
     def _on_notice(self, notice: Notice | None) -> None:
         match notice:
             case Forked(child) | Exited(child) if child < 0:
-                pass  # An auditor's keeper goes by its channel.
+                pass  # A rechecker's keeper goes by its channel.
             case Forked(child, pid):
                 self._service.spawn(self._listen_to(child, pid))
             case Exited(child, how):

@@ -37,8 +37,9 @@ from meshcut.runtime.protocol.plans import Plan
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.runtime.services.event_loop import give_way
 
-COMMITS_DELAY_S = 0.012
-"""A large mesh asks for the kept commits up to this much later for each machine. Only its next commit needs them."""
+QUESTION_DELAY_S, COMMITS_DELAY_S = 0.003, 0.012
+"""A large mesh asks for the kept commits, and downloads them if they are many, up to this much later for each machine.
+Only its next commit needs them."""
 MOST_BRIEF_COMMITS, MOST_BRIEF_BYTES = 64, 64 << 10
 """A control connection carries this much of them, which is no more than the start of a large mesh."""
 PROGRAM_PART_BYTES = 1 << 16
@@ -135,6 +136,7 @@ class CommitsAsker:
 
         A rank that the request leaves out seems to have no shard. `machines` is how many are asking at this moment.
         """
+        await give_way(machines, QUESTION_DELAY_S)
         parts = await self._ask(index, request)
         if not parts:
             await give_way(machines, COMMITS_DELAY_S)

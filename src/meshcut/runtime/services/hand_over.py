@@ -1,4 +1,4 @@
-"""Carries out one attempt to hand this machine's copies over. `checkpoint.replication.hand_over` has the method."""
+"""Carries out one attempt to hand this machine's copies over. `commits.replication.hand_over` has the method."""
 
 import asyncio
 import functools

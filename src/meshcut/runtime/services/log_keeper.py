@@ -88,7 +88,7 @@ class LogKeeper:
         if isinstance(result, s.Committed):
             await self._note(result.log.retained)
             await self._remember(result.log)
-        if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.AuditRecorded | s.RoomMade):
+        if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.RecheckRecorded | s.RoomMade):
             self._cleanup_thread.submit(self._shards.collect, result.log.retained)
         return result
 

@@ -21,9 +21,9 @@ from meshcut.runtime.config import (
     ADMISSION,
 )
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.audit import take_up_audit
 from meshcut.runtime.protocol.messages import Outcome
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.protocol.recheck import take_up_recheck
 
 LONGEST_ERROR = 4000
 
@@ -78,12 +78,12 @@ def answer(
             recent, older = policy.kept_commits
             log.commit(step, checksums, recent, digest, nans, data, older, policy.keep_every, room, bases)
             return s.Committed(_state_of(log))
-        case s.BeginAudit(asked):
-            task = take_up_audit(log, asked)
-            return s.AuditRecorded(_state_of(log), task is not None, task)
-        case s.RecordAudit(audit):
-            log.record_audit(audit)
-            return s.AuditRecorded(_state_of(log), audit.is_open)
+        case s.BeginRecheck(asked):
+            task = take_up_recheck(log, asked)
+            return s.RecheckRecorded(_state_of(log), task is not None, task)
+        case s.RecordRecheck(recheck):
+            log.record_recheck(recheck)
+            return s.RecheckRecorded(_state_of(log), recheck.is_open)
         case s.RecordNan(nan):
             log.record_nan(nan)
             return s.NanRecorded(nan, _state_of(log))

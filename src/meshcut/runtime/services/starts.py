@@ -43,14 +43,18 @@ class StartSender:
             self._generation, self._encoded = message.generation, msgspec.msgpack.encode(message.start)
             self._packed = {}
         for channel in agent.routes():
-            generation, known = self._last_sent.get(channel, (0, b""))
-            if generation != self._generation:
-                if generation not in self._packed:
-                    data = zstandard.ZstdCompressor(dict_data=_dictionary(known)).compress(self._encoded)
-                    self._packed[generation] = PackedStart(self._generation, data)
-                self._last_sent[channel] = self._generation, self._encoded
-                channel.send(self._packed[generation])
+            self.bring_up_to_date(channel)
             channel.send(replace(message, start=None))
+
+    def bring_up_to_date(self, channel: rpc.Channel) -> None:
+        """Sends the latest start, unless the connection has it. A backup that has one needs little in a recovery."""
+        generation, known = self._last_sent.get(channel, (0, b""))
+        if generation != self._generation:
+            if generation not in self._packed:
+                data = zstandard.ZstdCompressor(dict_data=_dictionary(known)).compress(self._encoded)
+                self._packed[generation] = PackedStart(self._generation, data)
+            self._last_sent[channel] = self._generation, self._encoded
+            channel.send(self._packed[generation])
 
 
 class StartReceiver:

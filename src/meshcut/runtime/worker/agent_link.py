@@ -28,6 +28,7 @@ from meshcut.runtime.protocol.events import AgentGone, Halt, Record, Tell, Tick
 from meshcut.runtime.protocol.messages import (
     AdditionReady,
     Cause,
+    Expect,
     Failed,
     Fault,
     FromChild,
@@ -79,7 +80,7 @@ class AgentLink:
         self.recorder: Recorder | None = None
         self._setup = setup
         self._changed = threading.Condition()
-        self._requests: list[Load | Join] = []
+        self._requests: list[Load | Expect | Join] = []
         self._wanted_serial, self._addition = 0, AdditionReady(0, "")
         self._unsent: deque[memoryview] = deque()
         self._progress_counter = 0
@@ -88,12 +89,12 @@ class AgentLink:
 
     # For the compute thread.
 
-    def next_request(self) -> Load | Join:
-        """Waits for the agent's next Load or Join."""
+    def next_request(self) -> Load | Expect | Join:
+        """Waits for the agent's next request."""
         request = self.wait(lambda: self._requests.pop(0) if self._requests else None)
         if isinstance(request, Load):
             self.load = request
-        elif request.start.identity:
+        elif isinstance(request, Join) and request.start.identity:
             self._run_id = request.start.identity.run
         return request
 
@@ -234,9 +235,9 @@ class AgentLink:
             self._addition = message
             self.wake()
             return
-        if not isinstance(message, Load):
+        if not isinstance(message, Load | Expect):
             self.apply(message)
-        if isinstance(message, Load | Join):
+        if isinstance(message, Load | Expect | Join):
             with self._changed:
                 self._requests.append(message)
                 self._changed.notify_all()

@@ -28,7 +28,7 @@ ORPHAN_GRACE_S = 3.0
 _MODULES = {
     "worker": "meshcut.runtime.worker.train_loop",
     "loader": "meshcut.runtime.loader.batch_loader",
-    "auditor": "meshcut.runtime.loader.auditor",
+    "rechecker": "meshcut.runtime.loader.rechecker",
 }
 """For each role, the module whose `main` a child runs."""
 
@@ -84,7 +84,7 @@ class Server:
             self._become(request.role, fd)
         os.close(fd)
         self._pids[request.child] = pid
-        if request.role in ("loader", "auditor"):
+        if request.role in ("loader", "rechecker"):
             self._loaders.add(request.child)
         self._tell(Forked(request.child, pid))
 

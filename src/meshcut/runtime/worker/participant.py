@@ -1,6 +1,7 @@
 """What every worker does with a program: join generations, connect, stay within its memory, and explain its faults."""
 
 import contextlib
+import logging
 import time
 
 import msgspec
@@ -18,6 +19,8 @@ from meshcut.runtime.worker.functions import HeldFunctions
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.orders import WorkerOrders
 from meshcut.runtime.worker.slots import SlotLost
+
+logger = logging.getLogger(__name__)
 
 
 class Participant:
@@ -38,9 +41,11 @@ class Participant:
 
     def serve(self) -> None:
         """Takes part in one generation after another. It returns only if it is told to load another program."""
+        logger.info("A worker has loaded the program.")
         while True:
             self._agent_link.tell(m.Ready(self._device.endpoint))
-            join = self._agent_link.next_request()
+            while isinstance(join := self._agent_link.next_request(), m.Expect):
+                self._device.prepare(join.rank)
             if not isinstance(join, m.Join):
                 return
             generation = join.lease.generation
@@ -58,15 +63,20 @@ class Participant:
                 self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
             self._state = []
             self._functions.reset()
-            if not self._may_stay():
+            if reason := self._leave():
+                logger.info("Worker %s asks to be replaced, because %s.", self._rank, reason)
                 self._agent_link.tell(m.NeedsRestart())
                 self._agent_link.wait(lambda: None)  # This never returns.
 
-    def _may_stay(self) -> bool:
-        """Leaves an aborted generation, and returns whether this process can take part in the next."""
+    def _leave(self) -> str | None:
+        """Leaves an aborted generation. If this process cannot take part in the next, it returns why."""
         if self._device.survives_abort:
-            return True
-        return self._device.leave() and self._memory.allow_reload() and self._agent_link.stay()
+            return None
+        if reason := self._device.leave():
+            return reason
+        if not self._memory.allow_reload():
+            return "its memory bound has no room for loading the code again"
+        return None if self._agent_link.stay() else "it was too slow to leave"
 
     def _run_generation(self, generation: int, join: m.Join) -> None:
         """Works until the generation is aborted, which raises GenerationOver or the device's own error."""
@@ -84,8 +94,10 @@ class Participant:
             self._orders = WorkerOrders(
                 self._setup.orders_path, self._functions, program.is_stateless, join, self._device
             )
+        logger.info("Worker %d joins generation %d.", join.rank, generation)
         with self._agent_link.blocking_io() if self._device.connect_may_block else contextlib.nullcontext():
             self._device.connect(program.id, generation, join.rank, join.start.endpoints, slot)
+        logger.info("Worker %d has connected in generation %d.", join.rank, generation)
         self._memory.start()
 
     def _make_call(self, report: m.Returned) -> None:

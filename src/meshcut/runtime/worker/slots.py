@@ -8,6 +8,8 @@ import itertools
 import os
 import time
 from collections.abc import Iterable, Sequence
+from concurrent.futures import Future, wait
+from functools import partial
 from typing import NamedTuple
 
 import ml_dtypes
@@ -16,6 +18,7 @@ import numpy as np
 from meshcut import _slots
 from meshcut.backends.executable import aligned_bytes
 from meshcut.runtime.protocol.messages import Slot
+from meshcut.system.threads import in_background
 
 _FLOAT_FORMATS = {
     np.dtype(dtype): tuple(int(np.full(8, value, dtype).view(np.uint64)[0]) for value in (-0.0, np.inf))
@@ -24,6 +27,8 @@ _FLOAT_FORMATS = {
 """For each dtype whose NaNs the pass can find, 64 bits of sign bits and 64 bits of infinities."""
 LEAST_COST_SHARE = 0.15
 """However slow the search for NaNs has seemed, a fill is taken to add this share of its own time to a step."""
+LARGE_SLOT_BYTES = 16 << 20
+"""A smaller slot gets its memory so quickly that no thread is started for that."""
 
 
 class SlotLost(Exception):
@@ -60,15 +65,27 @@ class SlotWriter:
         *self._offsets, self._slot_bytes = offsets_of(block.nbytes for block in blocks)
         self._file: _slots.SlotFile | None = None
         self._allocated: set[int] = set()
+        self._preparing: list[Future[None]] = []
         self._is_given_up = False
 
     def give_up(self) -> None:
         """Frees the slots, and takes no more steps."""
+        wait(self._preparing)
         self._is_given_up = True
         os.ftruncate(self._descriptor, 0)
 
+    def prepare(self, index: int) -> None:
+        """Begins to `allocate` a slot beside the step that will fill it. Any error is left for that call to meet."""
+        is_idle = all(each.done() for each in self._preparing)
+        if is_idle and index not in self._allocated and self._slot_bytes >= LARGE_SLOT_BYTES:
+            self._preparing = [in_background(partial(self._allocate, index), "allocate-slot")]
+
     def allocate(self, index: int) -> None:
         """Gives a slot its memory unless it has that, or raises OSError if the machine is short of any."""
+        wait(self._preparing)
+        self._allocate(index)
+
+    def _allocate(self, index: int) -> None:
         if self._is_given_up:
             raise OSError("the cap has no room for slots")
         if self._file is None:

@@ -10,6 +10,7 @@ abort, it asks to be replaced instead. The process ends when its agent hangs up.
 """
 
 import contextlib
+import logging
 import os
 import socket
 import time
@@ -42,6 +43,8 @@ from meshcut.runtime.worker.slots import SlotWriter, Stopwatch, hash_blocks
 from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.runtime.worker.state_loader import StateLoader
 from meshcut.system import processes
+
+logger = logging.getLogger(__name__)
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
@@ -95,6 +98,7 @@ class Worker(Participant):
         nans.changes(self._state)  # This sets the baseline, so NaNs that the state starts with are not reported.
         self._check_memory(generation, processes.memory_bytes("VmHWM"))
         self._agent_link.tell(m.HasState(generation))
+        logger.info("Worker %d has its state in generation %d.", rank, generation)
         self._snapshot.prepare()
         writer = ShardWriter(self._shards, self._schema, rank, start.checkpoint, self._may_be_base, self._report_damage)
         self._repeater = self._begin_repeating(generation, join, batches)
@@ -124,6 +128,8 @@ class Worker(Participant):
             elif isinstance(turn, m.Returned):
                 self._make_call(turn)
             else:
+                if step == start.step:
+                    logger.info("Worker %d begins to step in generation %d.", rank, generation)
                 state_hash = self._repeater.state_hash
                 with contextlib.suppress(EvaluationGivenUp):
                     self._take_step(generation, join, step + 1, batches, nans)
@@ -138,6 +144,8 @@ class Worker(Participant):
             self._keep_state(generation, join, step - 1)
         if not (self._program.only_evaluates or (self._orders and self._orders.load_step())):
             self._functions.require(batches.ring.taker(step, "step"))  # Loading it is no part of the step's time.
+        if self._slots and (index := self._agent_link.lease.slot_for(generation, step)) is not None:
+            self._slots.prepare(index)
         own_began_s, network_began_s = self._clocks()
         self._first_nans = ()
         if self._program.inspection and step == self._program.last_step:

@@ -14,6 +14,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 
+from meshcut.planner.exposure import FEWEST_TRIPS
 from meshcut.spmd.overlap.async_reshards import async_pair, skip_barriers
 from meshcut.spmd.overlap.estimates import Estimates
 from meshcut.spmd.overlap.stacks import sink_inputs, sink_outputs
@@ -28,11 +29,9 @@ from meshcut.spmd.program import (
     is_light,
 )
 
-FEWEST_TRIPS = 3
 
-
-def suits_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
-    """Returns whether a scan's body has slow reshards, and its trips are long enough to hide them.
+def suits_pipelining(scan: ScanLoop, estimates: Estimates, movable: Sequence[Reshard] = ()) -> bool:
+    """Returns whether a scan has slow reshards or could take some in, and its trips are long enough to hide them.
 
     On GPUs only the innermost such scan is pipelined. XLA would compile the loops inside another four times, and hold
     the stacks of two of its trips at once.
@@ -41,7 +40,7 @@ def suits_pipelining(scan: ScanLoop, estimates: Estimates) -> bool:
     if estimates.costs.target.platform == "cuda" and any(suits_pipelining(each, estimates) for each in inner):
         return False
     is_long = scan.trips >= FEWEST_TRIPS and estimates.work_s(scan) / scan.trips >= estimates.least_work_s
-    return is_long and any(map(estimates.is_pipelined, scan.bodies[0].instructions))
+    return is_long and any(map(estimates.is_pipelined, (*scan.bodies[0].instructions, *movable)))
 
 
 def pipeline_scan(body: Body, scan: ScanLoop, estimates: Estimates) -> None:

@@ -25,6 +25,7 @@ from meshcut.spmd.program import (
     Instruction,
     QueueStream,
     ScanLoop,
+    applies,
 )
 
 COPIES = 3
@@ -34,8 +35,7 @@ COPIES = 3
 def stream_queues(body: Body, estimates: Estimates) -> None:
     """Gives a stream to each "to_stage" and "from_stage" of the body for which that is possible and worthwhile."""
     room_bytes = estimates.room_bytes
-    for entry in [each for each in body.instructions if _is(each, "to_stage")]:
-        assert isinstance(entry, Compute)
+    for entry in [each for each in body.instructions if applies(each, "to_stage")]:
         (queue,), added_bytes = entry.results, COPIES * entry.results[0].block_type.bytes
         is_plain = not (entry.op.params["is_ring"] or queue.type.is_key or queue.type.is_packed)
         is_slow = sum(estimates.costs.travel_s(entry.transfers)) >= estimates.least_work_s
@@ -48,17 +48,13 @@ def stream_queues(body: Body, estimates: Estimates) -> None:
             _overtake(entry, loop, body)
 
 
-def _is(instruction: Instruction, *names: str) -> bool:
-    return isinstance(instruction, Compute) and instruction.op.name in names
-
-
 def _users(array: Array, body: Body) -> list[Instruction]:
     return [each for each in body.instructions if array in each.operands]
 
 
 def _loop_of(queue: Array, body: Body) -> ScanLoop | None:
     """Returns the scan over ticks, if it only reads and writes rows of the queue, in the queue's own sharding."""
-    loops = [each for each in _users(queue, body) if not _is(each, "read_row")]
+    loops = [each for each in _users(queue, body) if not applies(each, "read_row")]
     if len(loops) != 1 or not isinstance(loop := loops[0], ScanLoop) or loop.operands.count(queue) != 1:
         return None
     (tick,), position = loop.bodies, loop.operands.index(queue)
@@ -72,7 +68,7 @@ def _loop_of(queue: Array, body: Body) -> ScanLoop | None:
     updated, final = (results[position - loop.op.num_consts] for results in (tick.results, loop.results))
     if names != ["read_row", "update_row"] or users[1].results != [updated] or _users(updated, tick):
         return None
-    return loop if [_is(each, "from_stage") for each in _users(final, body)] == [True] else None
+    return loop if [applies(each, "from_stage") for each in _users(final, body)] == [True] else None
 
 
 def _exits(queue: Array, loop: ScanLoop, body: Body) -> Iterator[Compute]:

@@ -17,8 +17,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from meshcut.ir import Value
-from meshcut.spmd.handovers import handovers_of
 from meshcut.spmd.memory import block_bytes
+from meshcut.spmd.overlap.dependences import with_ancestors, with_descendants
 from meshcut.spmd.overlap.estimates import Estimates
 from meshcut.spmd.program import (
     Array,
@@ -33,6 +33,7 @@ from meshcut.spmd.program import (
     communicates,
     is_light,
 )
+from meshcut.spmd.split_hops import splits_of
 
 _VIEWS = ("read_row", "broadcast_in_dim", "reshape", "squeeze", "transpose", "iota")
 """The operations that only move elements. Each part repeats those that it needs, since the copies cannot differ."""
@@ -59,15 +60,15 @@ def split_slots(ticks: ScanLoop, estimates: Estimates, is_frugal: bool) -> None:
 
     If `is_frugal` is set, no work goes early. The late part has most of the gain, for about half of the memory.
     """
-    (tick,), handovers = ticks.bodies, handovers_of(ticks)
+    (tick,), splits = ticks.bodies, splits_of(ticks)
     loops = [each for each in tick.instructions if isinstance(each, ScanLoop) and each.only_if]
-    if not handovers or len(loops) != 1:
+    if not splits or len(loops) != 1:
         return
-    (layers,), busy = loops, handovers[0].busy_fraction
+    (layers,), busy = loops, splits[0].busy_fraction
     position = tick.instructions.index(layers)
     before, after = tick.instructions[:position], tick.instructions[position + 1 :]
-    sending = _with_ancestors((each.hop for each in handovers), after)
-    receiving = _with_descendants((each.reader for each in handovers), before)
+    sending = with_ancestors((each.hop for each in splits), after)
+    receiving = with_descendants((each.reader for each in splits), before)
     slot = _Slot(layers, set(_results(receiving)), set(_operands(sending)))
 
     def gain_s(cut: dict[Part, ScanLoop]) -> float:
@@ -124,17 +125,17 @@ class _Slot:
         """Returns the part of each instruction. Light work leaves the urgent part only if it must."""
         order, unknown = self.instructions, {*self.carries, *self.received}
         heavy = [each for each in order if not is_light(each) and not _is_view(each)]
-        waiting = _with_descendants((each for each in order if unknown.intersection(each.operands)), order)
-        awaited = _with_ancestors((each for each in order if self.sent.intersection(each.results)), order)
+        waiting = with_descendants((each for each in order if unknown.intersection(each.operands)), order)
+        awaited = with_ancestors((each for each in order if self.sent.intersection(each.results)), order)
         parts = dict.fromkeys(order, Part.URGENT)
         if Part.LATE in wanted:
-            parts |= dict.fromkeys(_with_descendants((each for each in heavy if each not in awaited), order), Part.LATE)
+            parts |= dict.fromkeys(with_descendants((each for each in heavy if each not in awaited), order), Part.LATE)
         # A plan gathers weights layer by layer to save memory, which handing on a whole slot's would undo.
         weights = {*self.consts, *(row for row in self.rows if row.type.rank == 1)}  # These rows pick a layer.
         for each in order:
             weights.update(each.results if is_light(each) and weights.issuperset(each.operands) else ())
         if Part.EARLY in wanted and not any(communicates(each) and each.results[0] in weights for each in order):
-            parts |= dict.fromkeys(_with_ancestors((each for each in heavy if each not in waiting), order), Part.EARLY)
+            parts |= dict.fromkeys(with_ancestors((each for each in heavy if each not in waiting), order), Part.EARLY)
         return parts
 
     def _code(self, own: set[Instruction], returned: list[Array]) -> tuple[list[Instruction], list[Array]]:
@@ -194,24 +195,6 @@ def _copy_of(body: Body) -> Body:
 
     code = [replace(each, operands=copied(each.operands), results=copied(each.results)) for each in body.instructions]
     return Body(copied(body.params), code, copied(body.results))
-
-
-def _with_ancestors(ends: Iterable[Instruction], order: list[Instruction]) -> dict[Instruction, None]:
-    found, needed = set(ends), set[Array]()
-    for each in reversed(order):
-        if each in found or not needed.isdisjoint(each.results):
-            found.add(each)
-            needed.update(each.operands)
-    return dict.fromkeys(filter(found.__contains__, order))
-
-
-def _with_descendants(starts: Iterable[Instruction], order: list[Instruction]) -> dict[Instruction, None]:
-    found, made = set(starts), set[Array]()
-    for each in order:
-        if each in found or not made.isdisjoint(each.operands):
-            found.add(each)
-            made.update(each.results)
-    return dict.fromkeys(filter(found.__contains__, order))
 
 
 def _operands(instructions: Iterable[Instruction]) -> list[Array]:

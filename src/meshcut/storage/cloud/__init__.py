@@ -11,6 +11,6 @@ Nothing imports this package until a URL is given.
 from meshcut.errors import BadInput
 
 try:
-    import obstore  # noqa: F401
+    import obstore
 except ModuleNotFoundError:
     raise BadInput("Using a bucket needs obstore, which is missing. Run: pip install 'meshcut[cloud]'") from None

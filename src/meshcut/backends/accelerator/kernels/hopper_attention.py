@@ -3,13 +3,15 @@
 There are three kernels: for the result, for the queries' gradient, and for the keys' and the values'. The second first
 sweeps the keys for each row's mean gradient. FlashAttention takes that from the rounded result, which costs two matmuls
 fewer, and ruins the gradients of a head in which one key takes nearly all the weight (journal/gpu-attention.md).
+So the sweep is left out only for code that is itself as coarse.
 
-Scores are kept in *raw* units: the dot products themselves or, under a cap, their tanh.
+Scores are kept in *raw* units: the dot products themselves or, under a cap, their tanh. A bias needs true units.
 """
 
 import math
+import operator
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import partial, reduce
 from typing import Any, NamedTuple
 
 import jax
@@ -41,6 +43,8 @@ _LOG2E = math.log2(math.e)
 _LOWEST = float(np.finfo(np.float32).min)
 _MOST_SUMMED_FEATURES = 256
 """The features of the sums that fit in a warpgroup's registers beside a block of scores."""
+_MOST_RECOVERED_SHIFT = 256
+"""Up to this size, a row's largest raw score follows from its shift closely enough to change no weight by 0.01%."""
 _ENOUGH_PROGRAMS = 264
 """With fewer than two programs for each multiprocessor, the heads that share keys get programs of their own."""
 
@@ -49,7 +53,7 @@ def forward(q: Array, k: Array, v: Array, *extras: Array, form: Form) -> list[Ar
     """Computes the forward primitive."""
     call = _Call.of(q, k, v, None, extras, form)
     queries, keys, values = call.arrays
-    block = 128 if max(queries.shape[-1], values.shape[-1]) <= 128 and form.rounds_weights else 64
+    block = 128 if max(queries.shape[-1], values.shape[-1]) <= 128 and _is_simple(form) else 64
     spans = call.blocks.for_queries(block)
     sweep = Sweep("meshcut_attention_forward", [queries], [keys, values], block, spans, queries.shape[2])
     results = [jax.ShapeDtypeStruct((*queries.shape[:-1], values.shape[-1]), q.dtype), *[_statistic_for(queries)] * 2]
@@ -61,26 +65,49 @@ def forward(q: Array, k: Array, v: Array, *extras: Array, form: Form) -> list[Ar
 
 
 def backward(*operands: Array, form: Form, out_dtype: Any) -> list[Array]:
-    """Computes the backward primitive. Of the forward one's results it reads only which totals are zero."""
-    q, k, v, _, _, given_total, dout = operands[:7]
+    """Computes the backward primitive, whichever kernel has computed the forward one."""
+    q, k, v, out, shift, total, dout = operands[:7]
     call = _Call.of(q, k, v, dout, operands[7:], form)
     queries, keys, values, douts = call.arrays
-    is_roomy = max(queries.shape[-1], values.shape[-1]) <= 128 and form.rounds_weights and not form.cap
+    is_roomy = max(queries.shape[-1], values.shape[-1]) <= 128 and _is_simple(form) and not form.cap
     block, heads = 128 if is_roomy else 64, queries.shape[2]
-    sweep = Sweep(
-        "meshcut_attention_queries", [queries, douts], [keys, values], block, call.blocks.for_queries(block), heads, 2
-    )
-    empty_totals = _per_query((given_total != 0)[..., None], q).astype(np.float32)
+    spans, known = call.blocks.for_queries(block), list[Array]()
+    if form.is_coarse:
+        known, is_usable = _rows_from_result(call, q, out, shift, total, dout)
+        spans = jnp.concatenate([spans, jnp.where(is_usable, np.int32(1), np.int32(2))[..., None]], -1)
+    sweep = Sweep("meshcut_attention_queries", [queries, douts], [keys, values], block, spans, heads, 2)
+    empty_totals = _per_query((total != 0)[..., None], q).astype(np.float32)
     results = [jax.ShapeDtypeStruct(queries.shape, out_dtype), *[_statistic_for(queries)] * 3]
-    given = call.blocks.masks, call.sink, empty_totals
+    given = call.blocks.masks, call.sink, empty_totals, known
     dq, *statistics = launch(sweep, partial(_for_queries, call.scores), given, results)
     dk, dv = _gradients_of_keys(call, statistics, out_dtype)
     return [_cropped(dq, q.shape, q.shape[-4]), _cropped(dk, k.shape, k.shape[-3]), _cropped(dv, v.shape, k.shape[-3])]
 
 
+def _is_simple(form: Form) -> bool:
+    """Returns whether a warpgroup needs no registers for a second array of the scores' size."""
+    return form.rounds_weights and not (form.has_bias or form.has_mask)
+
+
+def _rows_from_result(
+    call: "_Call", q: Array, out: Array, shift: Array, total: Array, dout: Array
+) -> tuple[list[Array], Array]:
+    """Returns FlashAttention's stand-ins for what the first sweep finds, and the tiles in which they can serve.
+
+    A tile with an empty row, a NaN or a huge score is swept all the same.
+    """
+    mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
+    shift, total, mean = (_per_query(each[..., None], q) for each in (shift, total, mean))
+    is_usable = (abs(shift) <= _MOST_RECOVERED_SHIFT) & (total > 0) & jnp.isfinite(mean + total)
+    is_usable &= ~call.blocks.sees_all[:, None]
+    is_padding = jnp.arange(total.shape[-1]) >= q.shape[-4]  # Its scores are not the last row's, so it gets no weights.
+    rows = [shift / np.float32(call.scores.unit), jnp.where(is_padding, np.inf, jnp.log2(total)), mean]
+    return rows, is_usable.reshape(*is_usable.shape[:2], -1, TILE).all((1, 3))
+
+
 def _gradients_of_keys(call: "_Call", statistics: Sequence[Array], dtype: Any) -> list[Array]:
     queries, keys, values, douts = call.arrays
-    spans, shared = call.blocks.for_keys(64), keys.shape[2]
+    spans, masks, shared = call.blocks.for_keys(64), call.blocks.masks.for_keys(), keys.shape[2]
     heads = shared if math.prod(spans.shape[:2]) * shared >= _ENOUGH_PROGRAMS else queries.shape[2]
     rounds = queries.shape[2] // heads
     sweep = Sweep(
@@ -90,7 +117,7 @@ def _gradients_of_keys(call: "_Call", statistics: Sequence[Array], dtype: Any) -
     def summed(*wanted: str) -> list[Array]:
         shapes = [(*keys.shape[:2], heads, (keys if name == "dk" else values).shape[-1]) for name in wanted]
         results = [jax.ShapeDtypeStruct(shape, dtype if heads == shared else np.float32) for shape in shapes]
-        made = launch(sweep, partial(_for_keys, call.scores, wanted, rounds), call.blocks.masks, results)
+        made = launch(sweep, partial(_for_keys, call.scores, wanted, rounds), masks, results)
         return [each.reshape(*keys.shape[:3], -1, each.shape[-1]).sum(3).astype(dtype) for each in made]
 
     fits = keys.shape[-1] + values.shape[-1] <= _MOST_SUMMED_FEATURES
@@ -112,14 +139,16 @@ class _Call(NamedTuple):
         pairs = (q, queries), (k, keys), (v, keys), (dout, queries)
         flat = [each.reshape(math.prod(batch), size, -1, each.shape[-1]) for each, size in pairs if each is not None]
         arrays = [_padded(_padded(each, 1, TILE), 3, SWIZZLED) for each in flat]
-        _, _, ranges, sink = form.extras(extras)
+        bias, mask, ranges, sink = form.extras(extras)
 
         def stacked(part: int, shape: tuple[int, int]) -> Array:
             parts = [each[part] for each in ranges] or [jnp.zeros((), np.int32)]
             whole = jnp.stack([jnp.broadcast_to(each, (*batch, 1, 1, *shape)) for each in parts])
             return _padded(whole.reshape(len(parts), math.prod(batch), -1), 2, TILE, "edge")
 
-        masks = Masks(stacked(0, (queries, 1)), stacked(1, (queries, 1)), stacked(2, (1, keys)))
+        bounds = stacked(0, (queries, 1)), stacked(1, (queries, 1)), stacked(2, (1, keys))
+        masks = Masks(*bounds, None if mask is None else _as_table(mask.astype(np.int8), q, keys))
+        masks = masks._replace(bias=None if bias is None else _as_table(bias, q, keys))
         scores = _Scores(form, keys)
         sink = None if sink is None else _per_query(sink / np.float32(scores.unit), q)
         return _Call(arrays, sink, Blocks.of(masks, keys, flat, form), scores)
@@ -128,6 +157,17 @@ class _Call(NamedTuple):
 def _padded(array: Array, dim: int, multiple: int, mode: str = "constant") -> Array:
     widths = [(0, -size % multiple if at == dim else 0) for at, size in enumerate(array.shape)]
     return jnp.pad(array, widths, mode) if widths[dim][1] else array
+
+
+def _as_table(array: Array, q: Array, keys: int) -> Array:
+    """Lays out an array that broadcasts against the scores as `Masks` has it, but never as a single number."""
+    groups = (array.shape[:-4], q.shape[:-4]), (array.shape[-4:-2], q.shape[-3:-1])
+    batch, heads = (whole if math.prod(own) > 1 else own for own, whole in groups)
+    rows, columns = array.shape[-2:] if array.shape[-2:] != (1, 1) else (1, keys)
+    table = jnp.broadcast_to(array, (*batch, *heads, rows, columns)).reshape(math.prod(batch), -1, rows, columns)
+    return _padded(
+        _padded(table, 2, TILE if rows > 1 else 1, "edge"), 3, TILE if columns > 1 or rows == 1 else 1, "edge"
+    )
 
 
 def _cropped(array: Array, shape: Sequence[int], positions: int) -> Array:
@@ -165,7 +205,7 @@ class _Scores(NamedTuple):
     @property
     def unit(self) -> float:
         """The score that a raw score of 1 stands for."""
-        return self.form.cap or self.form.scale
+        return 1.0 if self.form.has_bias else self.form.cap or self.form.scale
 
     def exponent(self, raw: Array, top: Array) -> Array:
         """Subtracts before it scales. A fused multiply-add would leave the largest of huge scores far from zero."""
@@ -175,11 +215,17 @@ class _Scores(NamedTuple):
         form, allowed = self.form, None
         # The hardware's own tanh has only 11 bits.
         raw = 1 - 2 / (1 + jnp.exp2(products * (2 * _LOG2E * form.scale / form.cap))) if form.cap else products
-        scores = raw
-        if block.is_masked and form.ranges:
+        scores, head = raw, block.head if query_dim else place.head
+        if form.has_bias:
+            scores = raw * (form.cap or form.scale)
+        if form.has_bias and not form.biases_fill:
+            scores += _part_of(masks.bias, raw.shape, place, head, block).astype(np.float32)
+        if block.is_masked and (form.ranges or form.has_mask):
             allowed = self._allowed(raw.shape, masks, place, block, query_dim)
             fill = max(form.fill / self.unit, _LOWEST) if math.isfinite(form.fill) else form.fill
-            scores = jnp.where(allowed, raw, raw + fill if form.adds_fill else fill)
+            scores = jnp.where(allowed, scores, scores + fill if form.adds_fill else fill)
+        if form.has_bias and form.biases_fill:
+            scores += _part_of(masks.bias, raw.shape, place, head, block).astype(np.float32)
         if block.is_masked and query_dim == 0 and self.keys % TILE:
             key = plgpu.broadcasted_iota(np.int32, raw.shape, 1, layout=plgpu.Layout.WGMMA)
             scores = jnp.where(key < self.keys - block.start, scores, -np.inf)
@@ -200,10 +246,11 @@ class _Scores(NamedTuple):
             position = along(1 - query_dim, masks.position, which)
             return (along(query_dim, masks.low, which) <= position) & (position <= along(query_dim, masks.high, which))
 
-        allowed = holds(0)
-        for which in range(1, self.form.ranges):
-            allowed &= holds(which)
-        return allowed
+        tests = list(map(holds, range(self.form.ranges)))
+        if self.form.has_mask:
+            head = block.head if query_dim else place.head
+            tests.append(_part_of(masks.table, shape, place, head, block).astype(np.int32) != 0)
+        return reduce(operator.and_, tests)
 
     def first_rows(self, place: Place, sink: Ref | None) -> tuple[Array, Array]:
         """Returns each row's largest score and total before any key."""
@@ -229,11 +276,23 @@ class _Scores(NamedTuple):
             plgpu.wgmma(sums, part, array)
 
 
+def _part_of(table: Ref, shape: tuple[int, ...], place: Place, head: Array, block: Block) -> Array:
+    """Loads the part of one of the tables in `Masks` that lies against a warpgroup's scores."""
+    sequences, heads, rows, columns = table.shape
+    matrix = table.at[place.sequence if sequences > 1 else 0, head if heads > 1 else 0]
+    span = pl.ds(block.start, shape[1])
+    if rows > 1 and columns > 1:
+        return load_in_layout(matrix.at[place.rows, span], plgpu.Layout.WGMMA, False)
+    if columns > 1:
+        return _spread(load_in_layout(matrix.at[0, span], PER_COLUMN, False), shape, 1)
+    return _spread(load_in_layout(matrix.at[place.rows, 0], PER_ROW, False), shape)
+
+
 def _spread(vector: Array, shape: Sequence[int], dim: int = 0) -> Array:
     return lax.broadcast_in_dim(vector, shape, [dim])
 
 
-def _per_row(number: float) -> Array:
+def _per_row(number: Array | float) -> Array:
     filled: Array = plgpu.layout_cast(jnp.full(ROWS, number, np.float32), PER_ROW)
     return filled
 
@@ -281,7 +340,7 @@ def _forward(scores: _Scores, group: Warpgroup, given: Any, results: Sequence[Re
 
 
 def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequence[Ref]) -> None:
-    (masks, sink, empty_totals), (dq, *statistics), place = given, results, group.place
+    (masks, sink, empty_totals, known), (dq, *statistics), place = given, results, group.place
 
     def add_to_mean(block: Block, rows: tuple[Array, Array, Array]) -> tuple[Array, Array, Array]:
         products, gradients = _paired(group.own, [block.take(0), block.take(1)])
@@ -290,9 +349,12 @@ def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequenc
         terms, top, decay = scores.exponentials(scores.tile(products, masks, place, block, 0), rows[0])
         return top, rows[1] * decay + terms.sum(1), rows[2] * decay + (terms * gradients).sum(1)
 
-    top, total, weighted = group.sweep(0, add_to_mean, (*scores.first_rows(place, sink), _per_row(0)))
+    top, total, weighted = group.sweep(group.rounds - 2, add_to_mean, (*scores.first_rows(place, sink), _per_row(0)))
     total = jnp.where(total == 0, load_in_layout(place.of_statistic(empty_totals), PER_ROW, False), total)
-    rows = top, jnp.log(total) * _LOG2E, weighted / total
+    rows = [top, jnp.log(total) * _LOG2E, weighted / total]
+    for number, ref in enumerate(known):
+        is_swept = _per_row(group.rounds) == 2
+        rows[number] = jnp.where(is_swept, rows[number], load_in_layout(place.of_statistic(ref), PER_ROW, False))
     for ref, statistic in zip(statistics, rows, strict=True):
         store_from_registers(place.of_statistic(ref), statistic)
 
@@ -308,7 +370,7 @@ def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequenc
             plgpu.wgmma_wait(0)
             block.release(0)
 
-        group.sweep(1, step, None)
+        group.sweep(group.rounds - 1, step, None)
         return sums[...] * scores.form.scale
 
     store_from_registers(place.of(dq), _with_sums(add_up, dq.shape[-1]).astype(dq.dtype))

@@ -9,7 +9,7 @@ import os
 import re
 import subprocess
 import sys
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from contextvars import ContextVar
 from functools import cache
 from typing import Any, NamedTuple, TypeVar
@@ -30,6 +30,7 @@ from meshcut.backends.host.client import LocalDevice
 from meshcut.backends.xla_options import PINNED
 from meshcut.errors import BadInput
 from meshcut.hardware.target import Gpu
+from meshcut.support.contexts import setting
 from meshcut.support.units import describe_bytes
 
 T = TypeVar("T")
@@ -59,15 +60,15 @@ class Use(NamedTuple):
 _uses: ContextVar[dict[Use, None]] = ContextVar("uses")
 
 
-def with_trials(lower: Callable[[], T]) -> tuple[T, tuple[Trial, ...]]:
-    """Calls a function that traces a program, and also returns the trials of the kernels which that program calls."""
+def with_trials(lower: Callable[[], T]) -> tuple[T, Iterable[Trial]]:
+    """Calls a function that traces a program, and also returns the trials of the kernels which that program calls.
+
+    Each trial is lowered only as it is read, which takes up to a second.
+    """
     uses = dict[Use, None]()
-    token = _uses.set(uses)
-    try:
+    with setting(_uses, uses):
         lowered = lower()
-    finally:
-        _uses.reset(token)
-    return lowered, tuple(map(trial_of, uses))
+    return lowered, map(trial_of, uses)
 
 
 def note_use(kernel: str, both_ways: Callable[..., Any], operands: Sequence[jax.Array], *settings: Hashable) -> None:

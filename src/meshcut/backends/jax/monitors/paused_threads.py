@@ -11,6 +11,8 @@ import time
 from meshcut import _gloo
 from meshcut.system.threads import thread_states
 
+SAMPLE_EVERY_S = 0.02
+
 
 class PausedThreads:
     """Measures for how long, without a break, some thread of this process has been paused."""
@@ -28,3 +30,14 @@ class PausedThreads:
         if not is_paused:
             self.all_ran_at = time.monotonic()
         return self._paused_s
+
+    def stays_paused(self, seconds: float) -> bool:
+        """Returns whether every sample finds a paused thread for this long.
+
+        One sample proves nothing. A thread that was overdue for want of a core may have run, and gone to sleep again,
+        by the time that its state is read.
+        """
+        deadline = time.monotonic() + seconds
+        while (is_paused := self.sample(SAMPLE_EVERY_S) > 0) and time.monotonic() < deadline:
+            time.sleep(SAMPLE_EVERY_S)
+        return is_paused

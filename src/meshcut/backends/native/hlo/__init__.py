@@ -7,6 +7,7 @@ lowers something else. `postconditions` checks the result, so a rewrite cannot s
 from jax.extend.mlir import ir
 
 from meshcut.backends import lowering, mlir
+from meshcut.backends.kernels_version import revision
 from meshcut.backends.native.hlo import (
     bf16,
     bf16_arithmetic,
@@ -14,6 +15,7 @@ from meshcut.backends.native.hlo import (
     copies,
     matmul,
     ordering,
+    pooling,
     postconditions,
     reduction,
 )
@@ -25,6 +27,10 @@ def rewrite(module: ir.Module) -> None:
         mlir.inline_calls(module)
         ordering.fence_barriers(module)
         postconditions.check_no_barriers(module)
+        if revision.get() >= 1:
+            copies.wait_for_transposes(module)
+            pooling.replace_pool_gradients(module)
+        copies.skip_filling_stacks(module)
         matmul.replace_dots(module)
         convolution.replace_convolutions(module)
         mlir.remove_unused(module, "stablehlo.transpose", "stablehlo.reshape", "stablehlo.dynamic_slice")
@@ -34,7 +40,9 @@ def rewrite(module: ir.Module) -> None:
         copies.unstack_results(module)
         copies.store_much_sliced(module)
         copies.store_slices_before_joins(module)
-        copies.skip_filling_stacks(module)
+        if revision.get() >= 1:
+            copies.store_rows_before_cuts(module)
+            copies.store_long_chains(module)
         reduction.stage_reductions(module)
         # Chaining comes before merging, or a matmul that is recomputed on purpose would be merged with the first.
         ordering.chain_calls(module)

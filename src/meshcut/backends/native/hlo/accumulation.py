@@ -1,4 +1,4 @@
-"""Finds a matmul whose result is only added to one row of a stack, so that the kernel can accumulate there in place.
+"""Finds a matmul whose result is written or added to one row of a stack, so that the kernel can do that in place.
 
 A pipeline adds each microbatch's weight gradients to its totals in this way (`update_row` in rules/ops/stages.py):
 
@@ -56,6 +56,35 @@ def row_total(dot: ir.Operation, result: ir.Value[Any]) -> RowTotal | None:
     is_wide = isinstance(mlir.element(stack), ir.F32Type | ir.F64Type)
     if fits and is_wide and all(_hoist(each, dot) for each in (is_wanted, *corner)):
         return RowTotal(chain, stack, unchanged, is_wanted)
+    return None
+
+
+class StackedRow(NamedTuple):
+    """The operations that write a result to a row of a loop's stack, which nothing else in the loop touches."""
+
+    chain: list[ir.Operation]
+    """Those from the result to the updated stack. Each after the first is the only user of the one before."""
+
+    def row_of(self, stack: ir.Value[Any]) -> ir.Value[Any]:
+        """Inserts code that reads the row from a version of the stack."""
+        _, row, *corner = self.chain[-1].operands
+        return stablehlo.dynamic_slice(stack, corner, mlir.shape(row))
+
+
+def stacked_row(dot: ir.Operation, result: ir.Value[Any]) -> StackedRow | None:
+    """Matches a scan that keeps a dot's result for its gradient. The code that picks the row moves ahead of the dot."""
+    for widen in mlir.users(result):
+        is_row = widen.name in ("stablehlo.broadcast_in_dim", "stablehlo.reshape")
+        if not is_row or mlir.shape(widen.result) != (1, *mlir.shape(result)):
+            continue
+        dims = mlir.integers(widen, "broadcast_dimensions") if widen.name != "stablehlo.reshape" else []
+        update = mlir.only_user(widen.result, "stablehlo.dynamic_update_slice")
+        if not update or list(dims) != sorted(dims) or not mlir.only_user(update.result, "stablehlo.return"):
+            continue
+        stack, _, *corner = update.operands
+        is_own = stack.owner == dot.block == update.block and len(mlir.users(stack)) == 1
+        if is_own and mlir.shape(stack)[1:] == mlir.shape(result) and all(_hoist(each, dot) for each in corner):
+            return StackedRow([widen, update])
     return None
 
 

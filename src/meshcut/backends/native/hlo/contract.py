@@ -19,11 +19,12 @@ def multiply(
     kind: ir.Type,
     addend: ir.Value | None = None,
     out_start: int | ir.Value = 0,
+    overwrites: bool = False,
 ) -> ir.Value:
     """Inserts a contraction, and returns its result, which has the dimensions `dims` and the element type `kind`.
 
     With an `addend`, the kernel accumulates into that array, beginning `out_start` elements into it.
-    If that is negative, it does nothing.
+    If that is negative, it does nothing. With `overwrites`, the result takes the place of those elements.
     """
     if isinstance(kind, ir.ComplexType):
         return _multiply_complex(lhs, rhs, contraction, dims, kind, addend, out_start)
@@ -37,7 +38,7 @@ def multiply(
         aliases[len(operands)] = 0
         operands.append(mlir.convert(addend, out_kind))
     attributes = {name: mlir.dense(axes) for name, axes in (contraction.lanewise() or contraction).attributes().items()}
-    attributes["accumulate"] = ir.BoolAttr.get(addend is not None)
+    attributes["accumulate"] = ir.BoolAttr.get(addend is not None and not overwrites)
     (result,) = ordered_call("meshcut_contract", operands, [mlir.tensor(dims, out_kind)], attributes, aliases)
     return mlir.convert(result, kind)
 

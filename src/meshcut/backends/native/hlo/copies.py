@@ -1,15 +1,23 @@
 """Rewrites that avoid slow or needless passes over memory. They save time, and do not change any result."""
 
+from collections.abc import Sequence
+
 from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
+from meshcut.backends.kernels_version import revision
 from meshcut.backends.native.contraction import Axis, Contraction, dense_strides
 from meshcut.backends.native.hlo import views
 from meshcut.backends.native.hlo.ordering import ordered_call
 
 MIN_ELEMENTS = 1 << 16
 """Arrays with fewer elements stay in the cache, where XLA's own loops are good enough."""
+MIN_VECTORIZED = 1 << 10
+"""A loop over fewer elements takes less time than the call that would store them."""
+MAX_CHAIN = 12
+"""The most arithmetic operations in a row that XLA may repeat for each reader of a sum."""
+_COUNTERS = ("tensor<i32>", "tensor<i64>")
 MIN_PIECES = 8
 MIN_FUSED = 16
 """A shorter computation, or one cut into fewer than `MIN_PIECES`, is quick to compile for each piece."""
@@ -20,17 +28,42 @@ _FUSED_ALONG = {f"stablehlo.{name}" for name in ("reshape", "slice", "convert", 
 _BEFORE_A_BROADCAST = _KEEPS_VALUES | _ARITHMETIC | _FUSED_ALONG | {"stablehlo.dynamic_slice"}
 
 
+def wait_for_transposes(module: ir.Module) -> None:
+    """Moves the read of a matmul's first element, by which the jax engine waits for it, behind the result's transposes.
+
+    The matmul can then write its result transposed, as it does only if nothing else reads that.
+    """
+    for op in mlir.operations(module, "stablehlo.slice"):
+        if mlir.size(op.result) != 1 or any(mlir.integers(op, "start_indices")):
+            continue
+        source = mlir.producer(op.operands[0], "stablehlo.dot_general")
+        while source:
+            others = [user for user in mlir.users(source.result) if user != op]
+            if len(others) != 1 or others[0].name != "stablehlo.transpose" or others[0].block != source.block:
+                break
+            others[0].move_after(source)
+            source = others[0]
+            op.operands[0] = source.result
+
+
 def replace_transposes(module: ir.Module) -> None:
     """Gives large transposes to a blocked kernel. XLA would fuse them into users that then miss the cache."""
-    for op in mlir.operations(module, "stablehlo.transpose"):
+    moves = mlir.operations(module, "stablehlo.transpose", "stablehlo.reshape")
+    for op in moves[::-1] if revision.get() >= 1 else moves:  # The last of a chain does the work of all.
+        if not mlir.users(op.result):
+            op.erase()
+            continue
         shape, kind = mlir.shape(op.result), mlir.element(op.result)
         is_free = any(mlir.producer(op.operands[0], f"stablehlo.{name}") for name in ("broadcast_in_dim", "iota"))
+        is_free |= op.name == "stablehlo.reshape"
         if is_free or mlir.size(op.result) < MIN_ELEMENTS or mlir.bits(kind) not in (32, 64):
             continue
         with ir.InsertionPoint(op):
             source = views.view_of(op.result, slices=False)
             axes = list(map(Axis, shape, source.elements.strides, [0] * len(shape), dense_strides(shape)))
-            if copy := Contraction.transposing(axes):
+            if all(axis.lhs == axis.out for axis in axes if axis.size > 1):  # It undoes an earlier one.
+                mlir.replace(op, [stablehlo.reshape(op.result.type, source.array)])
+            elif copy := Contraction.transposing(axes):
                 attributes = {name: mlir.dense(nest) for name, nest in copy.attributes().items() if name != "depth"}
                 mlir.replace(op, ordered_call("meshcut_transpose", [source.array], [op.result.type], attributes, {}))
 
@@ -70,7 +103,7 @@ def store_broadcast_sines(module: ir.Module) -> None:
     """
     for op in mlir.operations(module, "stablehlo.sine", "stablehlo.cosine"):
         if _is_broadcast(op.result):
-            _store(op.result)
+            store(op.result)
 
 
 def unstack_results(module: ir.Module) -> None:
@@ -105,7 +138,7 @@ def store_much_sliced(module: ir.Module) -> None:
     for array, pieces in slices.items():
         is_mostly_read = 2 * sum(map(mlir.size, pieces)) >= mlir.size(array)
         if len(pieces) >= MIN_PIECES and is_mostly_read and _is_long_computation(array):
-            _store(array)
+            store(array)
 
 
 def store_slices_before_joins(module: ir.Module) -> None:
@@ -123,13 +156,50 @@ def store_slices_before_joins(module: ir.Module) -> None:
             if op.name in _ARITHMETIC or op.name in _FUSED_ALONG:
                 waiting += [(operand, is_computed_on or op.name in _ARITHMETIC) for operand in op.operands]
             elif op.name == "stablehlo.dynamic_slice" and is_computed_on:
-                _store(value)
+                store(value)
 
 
-def _store(value: ir.Value) -> None:
+def store_rows_before_cuts(module: ir.Module) -> None:
+    """Makes XLA store a dynamic slice that is then cut into parts, as a scan's row is into a recurrent cell's gates.
+
+    XLA does not vectorize a loop that reads one dynamic slice in two places.
+    """
+    for op in mlir.operations(module, "stablehlo.dynamic_slice"):
+        waiting = [op.result] if mlir.size(op.result) >= MIN_VECTORIZED else []
+        seen, cuts = {op.result}, set[tuple[int, ...]]()
+        while waiting and len(cuts) < 2:
+            for user in mlir.users(waiting.pop()):
+                if user.name == "stablehlo.slice":
+                    cuts.add(tuple(mlir.integers(user, "start_indices")))
+                elif (user.name in _ARITHMETIC or user.name in _FUSED_ALONG) and user.result not in seen:
+                    seen.add(user.result)
+                    waiting.append(user.result)
+        if len(cuts) > 1:
+            store(op.result)
+
+
+def store_long_chains(module: ir.Module) -> None:
+    """Makes XLA store a sum that is long to compute and has several readers, such as an unrolled recurrence's carry.
+
+    XLA would fuse the whole chain before it into each reader, so time and code would grow with the chain's square.
+    """
+    lengths: dict[ir.Value, int] = {}
+    for op in mlir.walk(module):
+        if op.name in _ARITHMETIC or op.name in _FUSED_ALONG:
+            length = (op.name in _ARITHMETIC) + max(lengths.get(operand, 0) for operand in op.operands)
+            is_shared = op.name == "stablehlo.add" and len(set(mlir.users(op.result))) > 2
+            if length >= MAX_CHAIN and is_shared and mlir.size(op.result) >= MIN_VECTORIZED:
+                store(op.result)
+            else:
+                lengths[op.result] = length
+
+
+def store(value: ir.Value) -> ir.Value:
+    """Makes XLA store a computed value, and returns the one that its users now read."""
     with ir.InsertionPoint.after(ir.OpResult(value).owner):
         (stored,) = mlir.ffi_call("meshcut_store", [value], [value.type], {}, {0: 0})
     value.replace_all_uses_except(stored, ir.OpResult(stored).owner.operation)
+    return stored
 
 
 def _is_long_computation(array: ir.Value) -> bool:
@@ -166,7 +236,18 @@ def skip_filling_stacks(module: ir.Module) -> None:
             is_filled = mlir.producer(initial, "stablehlo.broadcast_in_dim") and mlir.size(initial) >= MIN_ELEMENTS
             if counter and is_filled and _is_overwritten(loop, position, *counter):
                 with ir.InsertionPoint(loop):
-                    (loop.operands[position],) = ordered_call("meshcut_fence", [], [initial.type], {}, {})
+                    (loop.operands[position],) = ordered_call("meshcut_fence", _varying(loop), [initial.type], {}, {})
+
+
+def _varying(op: ir.Operation) -> Sequence[ir.Value]:
+    """Returns an integer that changes with the trips of the loop around an operation, if there is one.
+
+    XLA would move a stack that depends on none out of that loop, and then hold it and a copy of it for each trip.
+    """
+    if op.parent is None or op.parent.name != "stablehlo.while" or op.block != op.parent.regions[1].blocks[0]:
+        return []
+    pairs = zip(op.block.arguments, mlir.returned(op.block), strict=True)
+    return [before for before, after in pairs if before != after and str(before.type) in _COUNTERS][:1]
 
 
 def _counter(loop: ir.Operation) -> tuple[ir.Value, int] | None:

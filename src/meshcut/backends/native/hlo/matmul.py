@@ -6,12 +6,16 @@ from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
+from meshcut.backends.kernels_version import revision
 from meshcut.backends.native.contraction import Contraction, Pair, count, dot_contraction
 from meshcut.backends.native.hlo import contract, views
-from meshcut.backends.native.hlo.accumulation import row_total
+from meshcut.backends.native.hlo.accumulation import row_total, stacked_row
+from meshcut.backends.native.hlo.copies import MIN_ELEMENTS
 
 MIN_MULTIPLIES = 512
 """This is the number of multiplies in one matrix of a batch below which the kernel's set-up takes most of its time."""
+MIN_STREAMED = 1 << 16
+"""XLA would transpose a matrix of this many elements before it multiplied a vector with it, ten times as slowly."""
 
 
 def replace_dots(module: ir.Module, fewest_multiplies: int = 0) -> None:
@@ -48,6 +52,14 @@ def _replace(op: ir.Operation) -> None:
     if total := row_total(op, last):
         summed = contract.multiply(lhs, rhs, contraction, mlir.shape(total.stack), kind, total.stack, total.start())
         return mlir.replace_chain([*absorbed, *total.chain], summed)
+    is_plain = as_they_are and kind == contract.kernel_types(lhs_kind, rhs_kind, kind)[1]
+    if is_plain and revision.get() >= 1 and mlir.size(last) >= MIN_ELEMENTS and (row := stacked_row(op, last)):
+        stack = row.chain[-1].operands[0]
+        start = views.view_of(row.row_of(stack), slices=True).start
+        stack = contract.multiply(lhs, rhs, contraction, mlir.shape(stack), kind, stack, start, overwrites=True)
+        stored = stablehlo.reshape(last.type, row.row_of(stack))
+        mlir.replace_chain(row.chain, stack)
+        return mlir.replace_chain(absorbed, stored)
     addend = _addend(op, last)
     if addend is not None:
         absorbed += mlir.users(last)
@@ -62,7 +74,9 @@ def _is_better_fused(contraction: Contraction) -> bool:
     if contraction.lanewise() or contraction.swapped().lanewise():
         return False
     sums_along_memory = any(axis.size >= 8 and (axis.lhs, axis.rhs) == (1, 1) for axis in contraction.depth)
-    return rows * columns * depth < MIN_MULTIPLIES or (min(rows, columns) == 1 and sums_along_memory)
+    is_streamed = max(rows, columns) >= 16 and rows * columns * depth >= MIN_STREAMED and revision.get() >= 1
+    is_left_to_xla = min(rows, columns) == 1 and sums_along_memory and not is_streamed
+    return rows * columns * depth < MIN_MULTIPLIES or is_left_to_xla
 
 
 def _multiply_and_sum(op: ir.Operation, contracted: Pair, batch: Pair) -> ir.Value:

@@ -23,7 +23,7 @@ from meshcut.backends.interface import RULE_SCOPE
 _KERNELS = ("attend", "contract", "ragged_contract", "transpose", "fence")
 _COLLECTIVES = "transfer send receive begin finish open_stream take give close_stream rejoin"
 ORDERED = {f"meshcut_{name}" for name in (*_KERNELS, *_COLLECTIVES.split())}
-UNORDERED = {"meshcut_sort", "meshcut_threefry", "meshcut_store", "meshcut_unstack", "meshcut_report", "meshcut_trail"}
+UNORDERED = {f"meshcut_{name}" for name in ("sort", "threefry", "store", "unpool", "unstack", "report", "trail")}
 """The calls that XLA may move and merge as it likes."""
 _NEVER_MERGED = {f"stablehlo.{name}" for name in ("custom_call", "dot_general", "convolution", "optimization_barrier")}
 

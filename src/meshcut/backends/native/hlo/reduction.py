@@ -12,6 +12,7 @@ from jax.extend.mlir import ir
 from jax.extend.mlir.dialects import stablehlo
 
 from meshcut.backends import mlir
+from meshcut.backends.kernels_version import revision
 from meshcut.backends.native.contraction import Axis, Contraction, dense_strides
 from meshcut.backends.native.hlo import contract
 from meshcut.backends.native.hlo.views import View
@@ -21,6 +22,9 @@ MAX_SUM_TERMS = 2048
 
 WINDOW = 32
 """The terms in each stage of any other reduction. XLA's own pass takes as many, so errors are like one device's."""
+
+MIN_JOINED = 1 << 14
+"""The sum of fewer elements takes no time to speak of."""
 
 _CHOOSING = tuple(f"stablehlo.{name}" for name in ("constant", "maximum", "minimum", "select"))
 
@@ -97,6 +101,10 @@ def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
         if _keeps_columns(shape, dims):
             return _sum_columns(array, shape, dims, wide)
     array = mlir.convert(array, wide)
+    if revision.get() >= 1 and (first := _first_of_short_rows(shape, dims)) is not None:
+        shape, dims = (*shape[:first], math.prod(shape[first:])), [dim for dim in dims if dim <= first]
+        # Without the barrier, XLA would take the reshape out again.
+        array = stablehlo.OptimizationBarrierOp([stablehlo.reshape(mlir.tensor(shape, wide), array)]).results[0]
     if math.prod(shape[dim] for dim in dims) <= MAX_SUM_TERMS:
         return mlir.plain_sum(array, dims)
     if shape[dims[-1]] > MAX_SUM_TERMS:
@@ -107,6 +115,19 @@ def _sum(array: ir.Value, dims: list[int], wide: ir.Type) -> ir.Value:
     # Without the barrier, XLA would join the stages again.
     stage = stablehlo.OptimizationBarrierOp([mlir.plain_sum(array, dims[later:])])
     return _sum(stage.results[0], dims[:later], wide)
+
+
+def _first_of_short_rows(shape: tuple[int, ...], dims: list[int]) -> int | None:
+    """Returns the first of the last dimensions of a large array that are best summed as one, such as an image's.
+
+    LLVM unrolls a sum over a short row, and then does not vectorize it.
+    """
+    if math.prod(shape) < MIN_JOINED or shape[-1] > 2 * WINDOW:
+        return None
+    first = len(shape)
+    while first - 1 in dims and math.prod(shape[first - 1 :]) <= MAX_SUM_TERMS:
+        first -= 1
+    return first if first < len(shape) - 1 and math.prod(shape[first:]) > WINDOW else None
 
 
 def _cut(array: ir.Value, dim: int) -> ir.Value:

@@ -32,6 +32,7 @@ from meshcut.rpc.address import Address
 from meshcut.rpc.links import Link, ProbeLink
 from meshcut.rpc.tcp import listen_on_first, readable
 from meshcut.system.descriptors import memory_file
+from meshcut.system.processes import boot_id
 
 CHALLENGE_BYTES = SIGNATURE_BYTES = 32
 GREETING = struct.Struct("<QQQii?Q32s")
@@ -53,6 +54,8 @@ class WorkerAddress(msgspec.Struct, frozen=True):
     host: str
     port: int
     local_name: str
+    kernel: str = ""
+    """Tells hosts apart. Several machines may share one, as containers do."""
 
 
 class Identity(NamedTuple):
@@ -110,9 +113,8 @@ class Listener:
     def __init__(self, machine: str, host: str, advertise: str | None, ports: Iterable[int] | None):
         self.remote = listen_on_first(host, ports)
         self.local = socket.socket(socket.AF_UNIX)
-        self.address = WorkerAddress(
-            machine, advertise or host, self.remote.getsockname()[1], f"meshcut-{secrets.token_hex(6)}"
-        )
+        port, local_name = self.remote.getsockname()[1], f"meshcut-{secrets.token_hex(6)}"
+        self.address = WorkerAddress(machine, advertise or host, port, local_name, boot_id()[:8])
         self.local.bind("\0" + self.address.local_name)
         self.local.listen(socket.SOMAXCONN)
         self.local.setblocking(False)

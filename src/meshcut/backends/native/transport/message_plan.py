@@ -133,7 +133,7 @@ def buffer_bytes(buckets: Iterable[Bucket], mesh: Mesh, target: Target) -> int:
     for background in (False, True):
         transfers = {move.transfer for bucket in distinct if bucket.background == background for move in bucket.moves}
         groups = {sub_axes for transfer in transfers for sub_axes in _peer_sub_axes(transfer, mesh, target)}
-        channels += min(mesh.size - 1, sum(num_shards(sub_axes) - 1 for sub_axes in groups))
+        channels += len({peer for sub_axes in groups for peer in offsets(sub_axes).tolist() if peer})
     wanted = channels * _useful_channel_bytes(distinct)
     return max(min(wanted, BUFFER_BUDGET_BYTES), channels * MIN_CHANNEL_BYTES)
 
@@ -183,8 +183,9 @@ def _scratch_starts(bucket: Bucket, mesh: Mesh, target: Target) -> list[int]:
 
 def _destination_origin(transfer: Transfer, rank: int) -> list[int]:
     """Returns where a rank's destination block starts in the whole array."""
-    dims = enumerate(transfer.destination.dims)
-    return [transfer.destination_window(dim).starts[block_index(sub_axes, rank)] for dim, sub_axes in dims]
+    dims = itertools.zip_longest(transfer.destination.dims, transfer.destination_shape, transfer.windows)
+    blocks = ((block_index(sub_axes, rank), length, window) for sub_axes, length, window in dims)
+    return [window.starts[index] if window else index * length for index, length, window in blocks]
 
 
 def _has_padding(transfer: Transfer, rank: int) -> bool:

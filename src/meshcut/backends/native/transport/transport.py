@@ -90,6 +90,8 @@ class Tuning(NamedTuple):
 
     spin_s: float = 2e-3
     """How long to poll shared memory before sleeping. Polling yields the core, so it pays even on a crowded one."""
+    stay_awake_s: float = 0.24
+    """How long a worker with its own core polls in any wait, if the run spans hosts (journal/staying-awake.md)."""
     zero_copy: bool = True
     """Whether workers on one machine may read long runs straight from each other's memory."""
     padding: int = 0
@@ -219,7 +221,7 @@ class Transport:
             connections = [each for channel, each in dialer.connections.items() if channel in plan.budget_bytes]
             with self._lock:
                 if generation > self._aborted_through:
-                    self._generation = self._start_generation(plan, identity, connections)
+                    self._generation = self._start_generation(plan, identity, connections, peers)
                     self._monitor = self._watch(self._generation, dialer.links.by_channel.values(), peers)
         finally:
             self._connecting = None
@@ -417,8 +419,9 @@ class Transport:
         await dialing
 
     def _start_generation(
-        self, plan: _LoadedPlan, identity: Identity, connections: list[Connection]
+        self, plan: _LoadedPlan, identity: Identity, connections: list[Connection], peers: Sequence[WorkerAddress]
     ) -> _transport.Generation:
+        spans_hosts = any(peer.kernel != self.address.kernel for peer in peers)
         generation = _transport.Generation(
             plan.table,
             self._status,
@@ -426,6 +429,7 @@ class Transport:
             **identity._asdict(),
             rank=plan.rank,
             spin_ns=int(self._tuning.spin_s * 1e9),
+            stay_awake_ns=int(self._tuning.stay_awake_s * 1e9) if spans_hosts else 0,
             zero_copy=self._tuning.zero_copy,
         )
         generation.bind(int(self.token[0]))

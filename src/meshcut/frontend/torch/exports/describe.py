@@ -1,6 +1,6 @@
 """Divides a job's model into the parts that save themselves, and describes the folder that holds them."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import Any
 
@@ -8,7 +8,7 @@ import torch
 from msgspec.structs import replace
 
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.exports.elsewhere import Claim, confirm
+from meshcut.frontend.torch.exports.elsewhere import Claim, confirming
 from meshcut.frontend.torch.exports.folder import state_dict_file
 from meshcut.frontend.torch.exports.mending import Part
 from meshcut.frontend.torch.exports.pairs import tensors_in
@@ -29,12 +29,39 @@ def describe_folder(wall: Wall, program: Program, preprocessing: Preprocessing) 
     """Returns the folder of a job's model, or why it has none. Such a model can still be trained."""
     run = wall.recorded_run
     with wall.as_recorded():
-        has_adapter = any(hasattr(each, "peft_config") for each in run.recorder.session.model.modules())
+        modules = list(run.recorder.session.model.modules())
+        has_adapter = any(hasattr(each, "peft_config") for each in modules)
     unproved = UNPROVED.get(set)() if has_adapter else ()  # Finding those may mean reading the weights.
-    claims: list[Claim] = []
+    folder = ModelFolder({}, {})
+    try:
+        with confirming(modules, run.recorder.session.code.namespaces) as claims:
+            folder = _drafted(wall, program, preprocessing, unproved, claims)
+            if folder.problem or folder.difference:
+                claims.clear()
+    except Differs as error:
+        folder = replace(folder, difference=str(error))
+    return folder
+
+
+def require_same_folder(wall: Wall, first: Program, reshaped: Program) -> None:
+    """Refuses a step for new shapes that trains a leaf which the folder takes for untrained."""
+    written = reshaped.irreplaceable()[0] - first.irreplaceable()[0]
+    if more := [name for name in written if name.startswith(("params/", "buffers/"))]:
+        with wall.as_recorded():
+            is_laid_out = any(_savable_parts(wall.recorded_run.recorder.session.model))
+        if is_laid_out:
+            raise BadInput(
+                f"The step changes {min(more)}, which it leaves alone with the first shapes, so an export might lack "
+                "it. Begin with a batch that uses the whole model, or pad all batches alike."
+            )
+
+
+def _drafted(
+    wall: Wall, program: Program, preprocessing: Preprocessing, unproved: Iterable[str], claims: list[Claim]
+) -> ModelFolder:
     try:
         with wall.as_recorded(), without_garbage_collection(), user_code(_DOING, remedy=""):
-            trained = Trained(run, program, ORIGINS.get({}), unproved)
+            trained = Trained(wall.recorded_run, program, ORIGINS.get({}), unproved)
             folder = _laid_out(trained.model, trained, preprocessing, claims)
     except BadInput as error:
         return ModelFolder({}, {}, f"{error}\n{_REMEDY}")
@@ -42,10 +69,6 @@ def describe_folder(wall: Wall, program: Program, preprocessing: Preprocessing) 
         more = f" and {len(lacking) - 1} more" * (len(lacking) > 1)
         problem = f"The model would be saved without {lacking[0]}{more}, which the run trains or draws at random."
         return ModelFolder({}, {}, f"{problem}\n{_REMEDY}")
-    try:
-        confirm([] if folder.difference else claims, run.recorder.session.code.namespaces)
-    except Differs as error:
-        folder = replace(folder, difference=str(error))
     return replace(folder, is_checked=True)
 
 

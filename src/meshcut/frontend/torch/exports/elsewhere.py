@@ -10,7 +10,7 @@ import os
 import pickle
 import sys
 from collections.abc import Callable, Collection, Iterator, Sequence
-from functools import partial
+from functools import cache, partial
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -33,6 +33,10 @@ from meshcut.project.own_code import MODEL_LIBRARIES, is_users_file, is_users_fu
 from meshcut.storage.kinds import cache_folder
 from meshcut.storage.permissions import make_own_directory, write_own_file
 from meshcut.support.builds import own_build
+from meshcut.system.threads import in_background
+
+_SLOW_IMPORTS = ("transformers.modeling_utils", "peft")
+"""Whoever opens a model with classes of these libraries imports these modules."""
 
 
 class Claim(NamedTuple):
@@ -81,23 +85,44 @@ def claim_of(
     raise Differs.of_error("the step's calls of it cannot be repeated in a fresh process", failure) from failure
 
 
-def confirm(claims: Sequence[Claim], namespaces: Collection[dict[str, Any]]) -> None:
-    """Raises Differs unless a fresh process agrees with each claim. `namespaces` are the globals of the job's code."""
-    claims = [each for each in claims if not _is_confirmed(each)]
-    with fresh_process() if claims else contextlib.nullcontext() as child:
+@contextlib.contextmanager
+def confirming(modules: Sequence[Any], namespaces: Collection[dict[str, Any]]) -> Iterator[list[Claim]]:
+    """Yields a list for claims about a model, and then raises Differs unless a fresh process agrees with each.
+
+    `namespaces` are the globals of the job's code. For a new model, that process does its imports during the block.
+    """
+    claims, kinds = list[Claim](), sorted({f"{type(x).__module__}.{type(x).__name__}" for x in modules})
+    libraries = [name for name in _SLOW_IMPORTS if any(each.startswith(name.partition(".")[0] + ".") for each in kinds)]
+    model_key = xxhash.xxh3_128_hexdigest(repr((own_build(), sys.prefix, kinds)).encode())
+    with contextlib.ExitStack() as stack:
+        child = cache(lambda: stack.enter_context(fresh_process()))
+        with contextlib.ExitStack() as importing:
+            if libraries and not _is_noted(model_key):
+                imports = partial(child().call, partial(_import, libraries))
+                importing.callback(in_background(imports, "mc-imports").exception)
+            yield claims
         for claim in claims:
-            assert child
-            try:
-                message = _for_another_process(claim, namespaces)
-                results, calls = child.call(partial(_outcome_here, message, Surroundings.here()))
-            except Exception as error:
-                raise Differs.of_error("a fresh process, without this job's code, cannot open it", error) from error
-            if results != claim.outcome.results:
-                first = next((x for key, x in claim.outcome.calls.items() if x.routine and key not in calls), None)
-                raise Differs(f"it would lack a change that this job has made to a library{line_of(first)}")
-            with contextlib.suppress(OSError, BadInput):
-                make_own_directory(cache_folder("exports"), 0o700)
-                write_own_file(cache_folder("exports") / _key(claim), b"")
+            if not _is_noted(_key(claim)):
+                _confirm(claim, namespaces, child())
+                _note(_key(claim))
+        if claims:
+            _note(model_key)
+
+
+def _import(names: Sequence[str]) -> None:
+    for name in names:
+        importlib.import_module(name)
+
+
+def _confirm(claim: Claim, namespaces: Collection[dict[str, Any]], child: Child) -> None:
+    try:
+        message = _for_another_process(claim, namespaces)
+        results, calls = child.call(partial(_outcome_here, message, Surroundings.here()))
+    except Exception as error:
+        raise Differs.of_error("a fresh process, without this job's code, cannot open it", error) from error
+    if results != claim.outcome.results:
+        first = next((x for key, x in claim.outcome.calls.items() if x.routine and key not in calls), None)
+        raise Differs(f"it would lack a change that this job has made to a library{line_of(first)}")
 
 
 @contextlib.contextmanager
@@ -107,11 +132,17 @@ def fresh_process() -> Iterator[Child]:
         yield child
 
 
-def _is_confirmed(claim: Claim) -> bool:
+def _is_noted(key: str) -> bool:
     """Tells whether an earlier command has got the same answer, which saves a fresh process's imports."""
     with contextlib.suppress(OSError):
-        return (cache_folder("exports") / _key(claim)).stat().st_uid == os.getuid()
+        return (cache_folder("exports") / key).stat().st_uid == os.getuid()
     return False
+
+
+def _note(key: str) -> None:
+    with contextlib.suppress(OSError, BadInput):
+        make_own_directory(cache_folder("exports"), 0o700)
+        write_own_file(cache_folder("exports") / key, b"")
 
 
 def _key(claim: Claim) -> str:

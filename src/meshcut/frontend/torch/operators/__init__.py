@@ -18,6 +18,7 @@ from meshcut.frontend.torch.operators import (
     pointwise,
     pooling,
     random,
+    recurrent,
     reductions,
     resampling,
 )
@@ -36,6 +37,7 @@ __all__ = [
     "pointwise",
     "pooling",
     "random",
+    "recurrent",
     "reductions",
     "resampling",
 ]

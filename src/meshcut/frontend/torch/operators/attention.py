@@ -13,6 +13,7 @@ import torch
 from meshcut.frontend.sources import FLASH_SCOPE
 from meshcut.frontend.torch.operators.helpers import Array, iota
 from meshcut.frontend.torch.symbolic.dtypes import widened, working
+from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.registry import LIBRARY, translation
 
 Tensor = torch.Tensor
@@ -51,6 +52,7 @@ def scaled_dot_product_attention(
     if not q.shape[:-kept_dims] == k.shape[:-kept_dims] == v.shape[:-kept_dims]:
         batch = torch.broadcast_shapes(*(x.shape[:-kept_dims] for x in (q, k, v)))
         q, k, v = (x.expand(*batch, *x.shape[-kept_dims:]) for x in (q, k, v))
+    dropout_p, is_causal = float(dropout_p), bool(is_causal)  # One that the step computes gets the usual refusal.
     kept = q.new_empty(*q.shape[:-1], k.shape[-2], dtype=torch.bool).bernoulli_(1 - dropout_p) if dropout_p else None
     scale = max(q.shape[-1], 1) ** -0.5 if scale is None else scale
     if not (
@@ -59,6 +61,8 @@ def scaled_dot_product_attention(
         or torch.backends.cuda.cudnn_sdp_enabled()
     ):
         q, k, v = (x.to(torch.promote_types(x.dtype, torch.float32)) for x in (q, k, v))  # As its `MATH` backend does.
+    if isinstance(scale, Number | Tensor):  # The step computes it, and the operator takes only a constant.
+        q, scale = q * (scale.tensor if isinstance(scale, Number) else scale.detach()), 1.0
     result = _Attention.apply(q, k, v, attn_mask, kept, is_causal, scale, dropout_p).to(query.dtype)
     return result if rank > 2 else result[0]
 

@@ -1,17 +1,30 @@
 """Defines what recorder.py makes of the user's code."""
 
+import itertools
+from collections.abc import Mapping
 from dataclasses import dataclass, field
+from numbers import Real
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
-from meshcut.frontend.torch.batches.delivery import Batches
+from meshcut.errors import BadInput
+from meshcut.frontend.torch.batches.delivery import Batches, leaves_of
+from meshcut.frontend.torch.padding import proof
+from meshcut.frontend.torch.padding.lengths import Padding
 from meshcut.frontend.torch.recording.branches import Counters
 from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.state.overlay import Overlay, TensorStates
+from meshcut.frontend.torch.state.scalars import as_number
+from meshcut.frontend.torch.symbolic.masked import Masked
+from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.recordings import Numbering, placeholder
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor
+from meshcut.frontend.torch.symbolic.tripwires import Tripwire
 from meshcut.frontend.torch.symbolic.values import Value
 from meshcut.frontend.torch.tracing.prints import Print
+from meshcut.frontend.torch.tracing.replay import Replay
 
 
 class Inputs(dict[tuple[str, str, tuple[int, ...], Any], Value]):
@@ -54,6 +67,17 @@ class Recorded:
         one, two = ((*x.state, *x.metrics, *x.checks, repr(x.prints), *map(number, x.values)) for x in (self, other))
         return one == two
 
+    def is_like_padded(self, other: "Recorded", paddings: Mapping[proof.Calls, Padding]) -> bool:
+        """Tells the same of a recording whose batch has padding. A check's message may differ, if it names a size."""
+
+        def results(x: Recorded) -> list[Value]:
+            checks = sorted(itertools.chain(*x.checks.values()), key=lambda each: (each.call.serial, each.index))
+            return [*x.metrics.values(), *x.state.values(), *checks]
+
+        one, two = ((*x.state, *x.metrics, len(x.values), repr(x.prints)) for x in (self, other))
+        is_whole = not (self.forks or other.forks)  # Otherwise a skipped step has a recording of its own.
+        return is_whole and one == two and proof.are_equal(results(self), results(other), paddings)
+
 
 class Moment(NamedTuple):
     """What a recorder needs to go on from the end of some step, but for Python's variables."""
@@ -67,6 +91,8 @@ class Moment(NamedTuple):
     fixed: dict[str, torch.Tensor]
     """The tensors that hold the `constants`."""
     has_gradients: bool
+    next_hook: int
+    """The number that PyTorch would give a new hook. It is part of the path to that hook."""
 
     @property
     def leaves(self) -> dict[str, torch.Tensor]:
@@ -86,3 +112,23 @@ class Phase:
     """All that the step computes, by the names that the first step has for it."""
     variables: Overlay = field(default_factory=Overlay)
     """How Python's variables differ from those after the last shape."""
+
+
+def metrics_of(replay: Replay, returned: Any, function: str) -> dict[str, Value]:
+    """Returns the values of what the `function` of this name has returned."""
+    metrics = {}
+    for name, leaf in leaves_of(returned).items():
+        if type(leaf) is Tripwire:
+            leaf.ring()
+        if isinstance(leaf, TracedTensor) and (refusal := getattr(leaf.untyped_storage(), "refusal", None)):
+            raise replay.refuse(refusal)
+        if type(leaf) is Masked:
+            leaf.refuse()
+        if isinstance(leaf, np.ndarray):
+            leaf = torch.from_numpy(leaf.copy())
+        leaf = as_number(leaf) if isinstance(leaf, Real | np.bool_) else leaf
+        if isinstance(leaf, Number | torch.Tensor):
+            metrics[name] = replay.value(leaf.tensor if isinstance(leaf, Number) else leaf)
+        elif leaf is not None:
+            raise BadInput(f'{function} returns a {type(leaf).__name__} at "{name}". Return tensors and numbers.')
+    return metrics

@@ -49,6 +49,8 @@ class RecordedRun:
     recorder: Recorder
     seeds: Seeds
     """Those that the job has set by the end of `make`."""
+    first_step: Recorded
+    """The first step, as it goes if `GradScaler` skips nothing."""
     lacks_first_step = False
     """Whether a later step stands in for the first, since these recordings are for shapes that come only later."""
     _replay: Replay
@@ -137,7 +139,7 @@ class RecordedRun:
         snapshots = [Snapshot(self.roots())]
         self.start = Phase(shapes[0], recorder.made, recorder.moment(), {})
         """The run before its first step."""
-        self._first_unskipped = recorder.step(shapes[0])
+        self.first_step = recorder.step(shapes[0])
         for batches in shapes:
             try:
                 if not (step := self._with_new_shapes(batches) if batches.number else self._after_first(batches)):
@@ -172,7 +174,7 @@ class RecordedRun:
 
     def _follow_skipped_steps(self, flags: Sequence[str] = ()) -> bool:
         """Returns False if it has found that more has to be in the state."""
-        self._first = self._first_unskipped
+        self._first = self.first_step
         if not flags and not any(each.forks for each in (self._first, *(phase.step for phase in self.steady))):
             return True
         skipped = SkippedSteps(self.recorder, self._replay, self.resumed)
@@ -205,7 +207,7 @@ class RecordedRun:
         other.phases = [replace(each, evaluated=dict(each.evaluated)) for each in other.steady]
         other.evaluations = dict(evaluations)
         if changed.batches is not self.steady[place].batches and not place:
-            other._first_unskipped, other.lacks_first_step = first or changed.step, not first
+            other.first_step, other.lacks_first_step = first or changed.step, not first
             other.start = self.start if first else changed
         if not other._complete():
             raise BadInput("A skipped step changes other variables than it does with the first shapes. Pad all alike.")
@@ -229,7 +231,7 @@ class RecordedRun:
     def special_at_first(self) -> set[str]:
         """Returns the leaves that the first step overwrites unread, and the counters that Python branches on."""
         guards = Recorded({}, checks={GUARD: self.steady[0].step.checks.get(GUARD, [])})
-        overwritten = self.leaves_read(self.steady[0].step) - self.leaves_read(self._first_unskipped)
+        overwritten = self.leaves_read(self.steady[0].step) - self.leaves_read(self.first_step)
         return overwritten | self.leaves_read(guards)
 
     def leaves_read(self, recorded: Recorded) -> set[str]:
@@ -289,7 +291,7 @@ class RecordedRun:
             later = self.phases[0].evaluated[name]
             try:
                 with self.resumed(self.start):
-                    first = self.recorder.evaluate(*each, self.start.moment)
+                    first = self.recorder.evaluate(*each, self.start.moment, is_known=True)
                     self.phases[0].evaluated[name] = selected(self._replay, self.recorder.is_first, first, later)
             except BadInput:
                 with self.resumed(self.start):
@@ -302,8 +304,9 @@ class RecordedRun:
 
         A state that escapes every snapshot is left to the tape.
         """
-        noticed = len(self.recorder.before_callbacks)
-        if not (second := self.recorder.later_step(batches)) or noticed == len(self.recorder.before_callbacks):
+        noticed = self.recorder.noticed()
+        second = self.recorder.later_step(batches)
+        if not (second and self.recorder.may_have_changed(noticed)):
             return second
         if not (third := self.recorder.later_step(batches)):
             return None

@@ -7,7 +7,6 @@ constants change shows only in the second step, and the recording then starts ag
 
 import contextlib
 import logging
-import re
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
@@ -18,28 +17,29 @@ from unittest import mock
 
 import numpy as np
 import torch
+from torch.utils.hooks import RemovableHandle
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.batches.batch_layout import BatchLayout
-from meshcut.frontend.torch.batches.delivery import Batches, assemble, dtype_in_step, leaves_of, with_gradient_of
+from meshcut.frontend.torch.batches.delivery import Batches, assemble, dtype_in_step, with_gradient_of
+from meshcut.frontend.torch.recording import scheduled
 from meshcut.frontend.torch.recording.branches import GUARD, Counters, Guard
 from meshcut.frontend.torch.recording.changing import Changing, is_numeric, kind_of, notes_a_result, twins_of
-from meshcut.frontend.torch.recording.recorded import Footprint, Inputs, Moment, Recorded
+from meshcut.frontend.torch.recording.recorded import Footprint, Inputs, Moment, Recorded, metrics_of
 from meshcut.frontend.torch.recording.schedule import Schedule, apply_settings, settings_of
 from meshcut.frontend.torch.state import changes
 from meshcut.frontend.torch.state.callbacks import noticing_callbacks
 from meshcut.frontend.torch.state.heap import Place, Snapshot
 from meshcut.frontend.torch.state.overlay import Overlay, TensorStates, wired
-from meshcut.frontend.torch.state.scalars import PythonMath, Setting, as_number
+from meshcut.frontend.torch.state.scalars import PythonMath, as_number
 from meshcut.frontend.torch.state.shared_memory import has_bytes, local_variables
 from meshcut.frontend.torch.symbolic import identity, refusals, tensors, values
 from meshcut.frontend.torch.symbolic.dtypes import to_numpy
-from meshcut.frontend.torch.symbolic.masked import Masked
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
-from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
+from meshcut.frontend.torch.symbolic.tripwires import Alarm
 from meshcut.frontend.torch.symbolic.values import Call, Value
 from meshcut.frontend.torch.symbolic.views import Geometry
 from meshcut.frontend.torch.tracing.adoption import adopt
@@ -47,7 +47,7 @@ from meshcut.frontend.torch.tracing.loading import loading_lazily
 from meshcut.frontend.torch.tracing.loss_scaling import Scaling
 from meshcut.frontend.torch.tracing.memo import Memo
 from meshcut.frontend.torch.tracing.prints import recording_prints
-from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.frontend.torch.tracing.replay import Replay, without_lines
 from meshcut.frontend.torch.tracing.seal import Seal
 from meshcut.frontend.torch.tracing.session import Code, Session, changes_between, leaf_name, storage_id
 from meshcut.frontend.torch.tracing.updates import update_by_copying, updating_by
@@ -58,8 +58,8 @@ logger = logging.getLogger(__name__)
 
 _MOST_RENAMINGS = 4
 """A counter whose path is another after each `make` would have the recording start again for ever."""
-SCHEDULED = "_schedule/"
-"""The prefix of the batch's leaves that hold the schedule's values."""
+_MODES = ("training", "_kernels_mode")
+"""The attributes that `eval()` sets, the second in Transformers."""
 
 
 class Recorder:
@@ -195,29 +195,6 @@ class Recorder:
         self._replay.layout = self.layouts[batches]
         return batch
 
-    @contextlib.contextmanager
-    def _scheduled(self) -> Iterator[None]:
-        """Gives the optimizer placeholders for the settings that follow the schedule."""
-        if not self.schedule:
-            yield
-            return
-        optimizer, first, numbers = self.session.optimizer, self.schedule.first, dict[str, Number]()
-        for name in self.schedule.varying:
-            tensor, *rest = (self._input(SCHEDULED + leaf, (), torch.float32) for leaf in self.schedule.leaves(name))
-            if rest:
-                tensor = sum((each.double() for each in rest), tensor.double()).to(self.schedule.exact[name])
-            on_test = partial(self.schedule.tested.add, name)
-            numbers[name] = Number(tensor) if name.endswith("/lr") else Setting(tensor, first[name], on_test)
-        apply_settings(optimizer, numbers)
-        try:
-            yield
-            changed = [name for name, now in settings_of(optimizer).items() if numbers.get(name, now) is not now]
-        finally:
-            apply_settings(optimizer, {name: first[name] for name in numbers})
-        if changed:
-            reason = f'The step changes the optimizer\'s "{changed[0]}", and so does the schedule.'
-            raise BadInput("\n".join([reason, *changes.definition_of(self.session.code.step), "Choose one."]))
-
     def _record(self, call: Callable[[Any], Any], title: str, batches: Batches, reached: Snapshot) -> Recorded:
         """Records one call of the user's code on a batch. Steps, evaluations and called functions all come here."""
         self.session.restart_generators(reached.instances(torch.Generator))
@@ -232,7 +209,7 @@ class Recorder:
                     returned = call(batch)
             if place := changed_array():
                 raise changes.refusal_of_shared(place.path, f"`{title}`", self.session.code.step)
-            return Recorded({}, self._metrics(returned, title) | printed, self._checks(), prints)
+            return Recorded({}, metrics_of(self._replay, returned, title) | printed, self._checks(), prints)
 
     @contextlib.contextmanager
     def rerunning(
@@ -259,8 +236,8 @@ class Recorder:
                 stack.enter_context(memo.for_optimizers(self.session.optimizers, replay.add_condition))
                 batch = self._begin(batches, given)
                 with recording_prints(replay.value) as (prints, printed), self._selecting():
-                    returned = self.session.evaluate(function, batch) if function else self._take_step(batch)
-                yield Recorded({}, self._metrics(returned, "it") | printed, self._checks(), prints)
+                    returned = self._evaluate(function, batch) if function else self._take_step(batch)
+                yield Recorded({}, metrics_of(self._replay, returned, "it") | printed, self._checks(), prints)
         finally:
             replay.memo = None
             vars(self).update(own)
@@ -309,8 +286,12 @@ class Recorder:
         return updating_by(self.session.optimizers, ("_single_tensor_",), partial(update_by_copying, effects))
 
     def _take_step(self, batch: Any) -> Any:
-        with self._scheduled():
+        with scheduled.as_inputs(self.schedule, self.session, self._input):
             return self.session.step(batch)
+
+    def _evaluate(self, function: Callable[[Any, Any], Any], batch: Any) -> Any:
+        with scheduled.forbidden(self.schedule, self.session, getattr(function, "__name__", "evaluate")):
+            return self.session.evaluate(function, batch)
 
     def _run_step(self, batches: Batches) -> Recorded:
         with self._copying_updates():
@@ -319,7 +300,8 @@ class Recorder:
     def moment(self) -> Moment:
         """Returns the end of the latest step."""
         found = self._snapshot, TensorStates(self._snapshot), self._slots, self._constants
-        return Moment(*found, self._latest, self._counters.copy(), self._fixed, torch.is_grad_enabled())
+        settings = torch.is_grad_enabled(), RemovableHandle.next_id
+        return Moment(*found, self._latest, self._counters.copy(), self._fixed, *settings)
 
     @contextlib.contextmanager
     def at(self, moment: Moment, more: Mapping[str, Any] = {}) -> Iterator[Snapshot]:
@@ -411,30 +393,39 @@ class Recorder:
         self._changing.tensors |= before.slots.keys() & self._constants.keys()
         return known != (len(self._changing.numbers), len(self._changing.tensors))
 
-    def evaluate(self, function: Callable[[Any, Any], Any], batches: Batches, moment: Moment) -> Recorded:
-        """Records an evaluation or a called function, and undoes whatever it changes."""
+    def evaluate(
+        self, function: Callable[[Any, Any], Any], batches: Batches, moment: Moment, is_known: bool = False
+    ) -> Recorded:
+        """Records an evaluation or a called function, and undoes whatever it changes.
+
+        If it `is_known`, a recording from another moment has shown that its calls do not affect each other.
+        """
         title, roots = getattr(function, "__name__", "evaluate"), {"function": function}
 
         def run(reached: Snapshot) -> Recorded:
             self._counters = moment.counters.copy()
-            return self._record(partial(self.session.evaluate, function), title, batches, reached)
+            return self._record(partial(self._evaluate, function), title, batches, reached)
 
-        noticed = len(self.session.callbacks), len(self.session.registries)
-        with self.at(moment, roots):
+        with self.at(moment, roots) as between_steps:
+            noticed = self.noticed()
             recorded = self._finished(run(before := self.session.snapshot(roots)))
-            recorded.footprint = Footprint(before, Overlay.back_to(before))
+            recorded.footprint = Footprint(between_steps, Overlay.back_to(between_steps))
             self._counters.require_steady(self._guards, self._by_placeholder(self._latest.state))
             found = changes_between(before, after := self.session.snapshot(roots))
             self.noted.extend(each.before for each in found if notes_a_result(each))
-            has_changed = any(each.after.key != "training" for each in found) or self._may_have_changed(*noticed)
-            if self.seal.file_read or has_changed:
+            has_changed = any(each.after.key not in _MODES for each in found) or self.may_have_changed(noticed)
+            if self.seal.file_read or (has_changed and not is_known):
                 self._require_repeatable(run, after, partial(self.session.snapshot, roots), title)
         return recorded
 
-    def _may_have_changed(self, callbacks: int, registries: int) -> bool:
-        """Tells whether a recording may have changed what it has come upon. So many were known before it."""
-        new = list(self.session.registries.items())[registries:]
-        pairs = zip(self.before_callbacks, new, strict=True)
+    def noticed(self) -> tuple[int, int, int]:
+        """Returns how many callbacks and registries the recordings have come upon, and how many snapshots of those."""
+        return len(self.session.callbacks), len(self.session.registries), len(self.before_callbacks)
+
+    def may_have_changed(self, noticed: tuple[int, int, int]) -> bool:
+        """Tells whether a recording may have changed what it has come upon since `noticed`."""
+        callbacks, registries, snapshots = noticed
+        pairs = zip(self.before_callbacks[snapshots:], list(self.session.registries.items())[registries:], strict=True)
         return len(self.session.callbacks) > callbacks or any(
             any(untouched.changes_until(Snapshot({path: thing}))) for untouched, (path, thing) in pairs
         )
@@ -468,27 +459,7 @@ class Recorder:
     def _checks(self) -> dict[str, list[Value]]:
         """Returns the conditions by their messages without the lines, which must not be part of a leaf's name."""
         found = {GUARD: [guard.holds for guard in self._guards]} if self._guards else {}
-        for text, conditions in self._replay.conditions.items():
-            found.setdefault(re.sub(r"^.*:\d+: ", "", text), []).extend(conditions)
-        return found
-
-    def _metrics(self, returned: Any, function: str) -> dict[str, Value]:
-        metrics = {}
-        for name, leaf in leaves_of(returned).items():
-            if type(leaf) is Tripwire:
-                leaf.ring()
-            if isinstance(leaf, TracedTensor) and (refusal := getattr(leaf.untyped_storage(), "refusal", None)):
-                raise self._replay.refuse(refusal)
-            if type(leaf) is Masked:
-                leaf.refuse()
-            if isinstance(leaf, np.ndarray):
-                leaf = torch.from_numpy(leaf.copy())
-            leaf = as_number(leaf) if isinstance(leaf, Real | np.bool_) else leaf
-            if isinstance(leaf, Number | torch.Tensor):
-                metrics[name] = self._replay.value(leaf.tensor if isinstance(leaf, Number) else leaf)
-            elif leaf is not None:
-                raise BadInput(f'{function} returns a {type(leaf).__name__} at "{name}". Return tensors and numbers.')
-        return metrics
+        return found | without_lines(self._replay.conditions)
 
     def _finished(self, recorded: Recorded) -> Recorded:
         """Refuses a recording that uses a tensor which an earlier one left where no snapshot looks."""

@@ -8,6 +8,9 @@ up to size. The recording then depends on the shapes alone, and the tape compare
 import contextlib
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
+from unittest import mock
+
+from torch.utils.hooks import RemovableHandle
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches.delivery import Batches
@@ -62,7 +65,8 @@ def _as_recorded(
     run: RecordedRun, phase: Phase, variables: Snapshot, roots: Mapping[str, object] = {}
 ) -> Iterator[None]:
     """Returns a context in which the variables are as a snapshot has them, whatever the host's code has set since."""
-    with run.resumed(phase), run.recorder.at(phase.moment, roots):
+    numbering_hooks = mock.patch.object(RemovableHandle, "next_id", phase.moment.next_hook)
+    with run.resumed(phase), run.recorder.at(phase.moment, roots), numbering_hooks:
         numbers = [(place, place.get()) for place in variables.numbers.values()]  # These stand for leaves of the state.
         variables.restore()
         for place, number in numbers:

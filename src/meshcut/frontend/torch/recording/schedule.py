@@ -22,7 +22,7 @@ from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches.delivery import leaves_of
 from meshcut.frontend.torch.recording.watch import state_of_tensor
 from meshcut.frontend.torch.state.changes import definition_of
-from meshcut.frontend.torch.state.heap import Snapshot
+from meshcut.frontend.torch.state.heap import Place, Snapshot
 from meshcut.frontend.torch.state.overlay import Overlay
 from meshcut.frontend.torch.state.settings import keeping_settings
 from meshcut.frontend.torch.tracing.session import LEAST_DATASET
@@ -35,7 +35,7 @@ PROBED_STEPS = 1000
 _REMEMBERED_STEPS = 4096
 """A recovery goes back to the latest commit, and so mostly finds its steps among these."""
 _REMEMBERED_VALUES = 1 << 23
-"""So many of the earliest values are kept too, since an audit asks for them in turn with those of the present step."""
+"""So many of the earliest values are kept too, since a recheck asks for them in turn with those of the present step."""
 _WITHOUT_MEMORY: tuple[type, ...] = (lr_scheduler.LambdaLR, lr_scheduler.OneCycleLR, lr_scheduler.CyclicLR)
 """The schedulers whose values depend on `last_epoch` alone, unless the user's function counts. They can jump."""
 _SET_BY_A_JUMP = ("scheduler.last_epoch", "scheduler._step_count", "scheduler._last_lr", "optimizer.param_groups")
@@ -132,9 +132,11 @@ class Schedule:
         changed = [new for _, new in made.changes_until(self.snapshot()) if not new.group.is_in_cache]
         changed = [place for place in changed if not place.path.startswith(_SET_BY_A_JUMP)]
         self._can_jump = type(self._scheduler) in _WITHOUT_MEMORY and not changed and _is_pure(self._scheduler)
-        outer = {id(group.owner.thing) for group in unmade.groups()}
-        self._is_seen_outside = any(id(x := place.group.owner.thing) in outer or callable(x) for place in changed)
+        self._is_seen_outside = any(unmade.has(x := place.group.owner.thing) or callable(x) for place in changed)
         """Whether it sets a variable that `batch` might read. It then has to be at the very step that is asked for."""
+        self._stepped = {"last_epoch", "_step_count", "_last_lr", *(place.key for place in changed)}
+        """The attributes that a step of the scheduler sets."""
+        self._own: tuple[Any, list[Place]] = None, []
         self._recent: dict[int, Sequence[float]] = {}
         self._earliest = array.array("d", self._values(self.first))
         """The values of each step so far, one after the other."""
@@ -171,6 +173,16 @@ class Schedule:
         """Returns all that the scheduler can reach."""
         roots = {"optimizer": self._optimizer, "scheduler": self._scheduler, "schedule": self.function}
         return Snapshot(roots, identify=lambda tensor, _: state_of_tensor(tensor), most_items=LEAST_DATASET)
+
+    @property
+    def own_variables(self) -> list[Place]:
+        """The scheduler's attributes that may be those of another step than the one that was last asked for."""
+        if self._own[0] is not self._scheduler and not self._is_seen_outside:
+            groups = [group for group in self.snapshot().groups() if hasattr(type(group.owner.thing), "step")]
+            groups = [group for group in groups if group.owner.path.startswith("scheduler")]
+            places = [group.place(key) for group in groups for key in self._stepped & group.contents.keys()]
+            self._own = self._scheduler, places
+        return self._own[1]
 
     def has_passed(self, step: int, moves: bool = False) -> bool:
         """Tells whether the scheduler has to start again for this step."""

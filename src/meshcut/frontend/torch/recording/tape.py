@@ -15,6 +15,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property
 from numbers import Real
+from types import FunctionType
 from typing import Any
 from unittest import mock
 
@@ -40,6 +41,7 @@ from meshcut.frontend.torch.symbolic.tripwires import Alarm
 from meshcut.frontend.torch.symbolic.values import Value
 from meshcut.frontend.torch.tracing.memo import Memo
 from meshcut.frontend.torch.tracing.session import changes_between
+from meshcut.project.own_code import installed_path
 
 TELL_THE_STEP = (
     "It is compiled once, so put what changes in the batch, as an array or a number in a dict, a list, a tuple or a "
@@ -81,14 +83,27 @@ class Tape:
     def confirm(self, batch: Any, label: str) -> None:
         """Refuses a batch with which Python now computes something else than was recorded. `label` names the batch.
 
-        A step that sets a variable is run twice. If only the next step were refused, a resume would forget the cause.
+        A step that sets a variable is run again. If only a later step were refused, a resume would forget the cause.
         """
         if self._function:
             return self._confirm_once(batch, label)
         self._watch.restart()
         self._confirm_once(batch, label)
         if not self._watch.is_unchanged():
+            self._require_changes_unread(batch, label)
             self._confirm_once(batch, f"the step after {label}")
+
+    def _require_changes_unread(self, batch: Any, label: str) -> None:
+        """Refuses the latest step if it has changed a variable that the step reads, for this batch or the first.
+
+        The change alone is not enough, since it may be a note for a log, or the work of another thread.
+        """
+        changed = [each for each in self._changed_variables(self._watch.has_changed()) if not _is_a_packages(each)]
+        for each in (self._batches.first, batch):
+            if (reading := self._find_reading(changed, each)).path:
+                reason = f"The step changes `{reading.path}` for {label}, and reads it. A resume would lose the change."
+                remedy = "Keep it in a tensor or a number that every step assigns, or work it out in `batch`."
+                raise Crossing("\n".join([reason, *reading.lines, remedy]))
 
     @cached_property
     def _watch(self) -> Watch:
@@ -153,11 +168,11 @@ class Tape:
                 self.rerun(batch)
         return alarm
 
-    def _changed_variables(self) -> list[Place]:
+    def _changed_variables(self, counts: Callable[[Place], bool] = lambda _: True) -> list[Place]:
         with self._phase.variables.shown():
             now = self._run.recorder.session.snapshot({"function": self._function} if self._function else {})
         places = []
-        for old, new in changes_between(self._reached, now):
+        for old, new in (each for each in changes_between(self._reached, now) if counts(each.after)):
             if new.is_variable and len(old.group.contents) == len(new.group.contents):
                 places += [] if isinstance(new.was, Number | TracedTensor) else [new]
             elif not new.group.is_in_cache:
@@ -220,6 +235,16 @@ class Tape:
         for old, place in numbers:
             place.put(old)
         return state
+
+
+def _is_a_packages(place: Place) -> bool:
+    """Tells whether a variable lies in an installed package's object other than a model, such as a progress bar."""
+    thing, above = place.group.owner.thing, place.group.owner.place
+    if isinstance(thing, torch.nn.Module):
+        return False
+    defined = thing if isinstance(thing, FunctionType) else type(thing)
+    file = getattr(sys.modules.get(defined.__module__), "__file__", None)
+    return bool(file and installed_path(file)) or bool(above and _is_a_packages(above))
 
 
 class _MutedStream:

@@ -11,8 +11,9 @@ Whatever the host's code tells the step shows on the tape (tape.py).
 
 import contextlib
 import functools
+import itertools
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar
@@ -22,13 +23,14 @@ import torch
 
 from meshcut.data import Rows, placing
 from meshcut.errors import BadInput, BrokenRule, DataFault
-from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, leaves_of
+from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, dtype_in_step, leaves_of
+from meshcut.frontend.torch.padding.lengths import Padding, Probed, padded, paddings_for, probes_for
 from meshcut.frontend.torch.recording import reshaping
 from meshcut.frontend.torch.recording.originals import Originals
 from meshcut.frontend.torch.recording.recorded import Phase, Recorded
 from meshcut.frontend.torch.recording.recorded_run import RecordedRun
-from meshcut.frontend.torch.recording.recorder import SCHEDULED
-from meshcut.frontend.torch.recording.schedule import PROBED_STEPS
+from meshcut.frontend.torch.recording.schedule import PROBED_STEPS, Schedule
+from meshcut.frontend.torch.recording.scheduled import SCHEDULED, forbidden
 from meshcut.frontend.torch.recording.stand_ins import StandIns
 from meshcut.frontend.torch.recording.tape import TELL_THE_STEP, Tape
 from meshcut.frontend.torch.recording.watch import Watch, state_of_tensor
@@ -37,6 +39,7 @@ from meshcut.frontend.torch.state.heap import Place, Snapshot
 from meshcut.frontend.torch.state.holders import hash_of_bytes, is_meshcuts
 from meshcut.frontend.torch.state.overlay import Overlay, wired
 from meshcut.frontend.torch.state.settings import keeping_settings
+from meshcut.frontend.torch.symbolic.dtypes import to_numpy
 from meshcut.frontend.torch.symbolic.refusals import Crossing
 from meshcut.frontend.torch.symbolic.tripwires import Alarm
 from meshcut.frontend.torch.tracing.session import LEAST_DATASET
@@ -44,6 +47,7 @@ from meshcut.frontend.torch.tracing.session import LEAST_DATASET
 T = TypeVar("T")
 _PROBED_BATCHES = 3
 _MOST_SHAPES = 64
+_MOST_PROOFS = 2**14
 _MANY_CALLS = 10**9
 
 
@@ -74,9 +78,11 @@ class _Fence:
 class Wall:
     """Runs the host's code of a job that has been recorded."""
 
-    def __init__(self, recorded_run: RecordedRun, evaluations: Evaluations, is_pure: bool) -> None:
+    def __init__(
+        self, recorded_run: RecordedRun, evaluations: Evaluations, is_pure: bool, lengths: Sequence[int]
+    ) -> None:
         """The recordings of a job that `is_pure` are confirmed only for its first batches."""
-        self.is_pure = is_pure
+        self.is_pure, self._lengths = is_pure, lengths
         self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
         self._lock, self._refusal = threading.RLock(), ""
         self._with_flags = {tuple[str, ...](): recorded_run}
@@ -89,6 +95,7 @@ class Wall:
         self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
         self._originals, self.stand_ins = Originals(recorded_run), StandIns(recorded_run)
         self._reshaped = functools.lru_cache(_MOST_SHAPES)(self._record_for)
+        self._may_pad = functools.lru_cache(_MOST_PROOFS)(self._prove_padding)
         with self.as_recorded():
             self._tapes = {phase.batches: self._tapes_of(phase, evaluations) for phase in recorded_run.steady}
             reached = Snapshot(recorded_run.roots())
@@ -152,6 +159,12 @@ class Wall:
         """Returns the tape for the shapes of a batch, which follows or is the training batch of this number."""
         steady, batches = self._steady(number), self.batches_of(number, function)
         shapes = batches.other_shapes(leaves_of(batch))
+        if shapes and isinstance(self._lengths, Probed):  # Its own shapes then need no recording.
+            arrays = batches.flatten(batch, "The batch")
+            if (paddings := self._paddings(number, function, arrays)) and self._has_proved_probes(
+                number, function, arrays
+            ):
+                shapes = batches.other_shapes(padded(arrays, paddings))
         return self._reshaped(steady, function, shapes)[2] if shapes else self._tapes[steady.batches][batches]
 
     def _record_for(self, steady: Phase, function: str, shapes: Shapes) -> tuple[Batches, Recorded, Tape]:
@@ -164,6 +177,47 @@ class Wall:
         except BadInput as refusal:  # Another try would go the same way.
             raise DataFault(str(refusal)) from None
         return batches, recorded, Tape(run, steady, batches, recorded, evaluate)
+
+    def padded(self, number: int, function: str, arrays: dict[str, Any]) -> dict[str, Any]:
+        """Returns a batch's arrays as the workers get them. Those of the first step or the first shapes stay.
+
+        The tape compares the batch without its padding, and the proof compares that tape with the padded recording.
+        With `Probed` lengths, the tape takes the padded shapes, and the proof those of two probes.
+        """
+        if not (paddings := self._paddings(number, function, arrays)):
+            return arrays
+        may_pad = self._has_proved_probes(number, function, arrays) or self._is_proved(
+            number, function, arrays, paddings
+        )
+        return padded(arrays, paddings) if may_pad else arrays
+
+    def _paddings(self, number: int, function: str, arrays: dict[str, Any]) -> dict[str, Padding]:
+        is_new = (number or function != "step") and self.batches_of(number, function).other_shapes(arrays)
+        return paddings_for(arrays, self._lengths) if is_new else {}
+
+    def _has_proved_probes(self, number: int, function: str, arrays: dict[str, Any]) -> bool:
+        probes = probes_for(arrays, self._lengths)
+        return bool(probes) and all(self._is_proved(number, function, *each) for each in probes)
+
+    def _is_proved(self, number: int, function: str, arrays: dict[str, Any], paddings: dict[str, Padding]) -> bool:
+        shapes = tuple(tuple(getattr(arrays[name], "shape", ())) for name in self.batches_of(number, function).arrays)
+        with self.as_recorded():
+            return self._may_pad(self._steady(number), function, shapes, tuple(paddings.items()))
+
+    def _prove_padding(self, steady: Phase, function: str, own: Shapes, given: Iterable[tuple[str, Padding]]) -> bool:
+        batches, paddings = self.batches_of(steady.batches.number, function), dict(given)
+        shapes = dict(zip(batches.arrays, own, strict=True))
+        wider = tuple(paddings[name].shape if name in paddings else shape for name, shape in shapes.items())
+
+        def placeholders(name: str) -> Any:
+            inputs, dtype = self.recorded_run.recorder.inputs, to_numpy(dtype_in_step(batches.arrays[name]))
+            return tuple(inputs["batch", name, each, dtype].call for each in (shapes[name], paddings[name].shape))
+
+        try:
+            one, other = (self._reshaped(steady, function, each)[1] for each in (own, wider))
+        except DataFault:  # If the batch's own shapes are at fault, its check says so.
+            return False
+        return one.is_like_padded(other, {placeholders(name): each for name, each in paddings.items()})
 
     def guarded(self, missing: set[str]) -> set[str]:
         """Returns those of some leaves that the first step may initialise, although `make` creates them."""
@@ -187,15 +241,30 @@ class Wall:
                 if kind is not batches:
                     tape.confirm(kind.first, f"{kind.name}({kind.number})")
         if self._schedule:
-            last = 0
-            with _unless_short():
-                for number in range(PROBED_STEPS):
-                    self.scheduled(last := number)
+            last = self._probe_schedule(self._schedule)
             with _unless_short():
                 self.confirm(batches.first, 0, f"step {last + 1} of the schedule", scheduled_to=last)
             self.scheduled(0, moves=True)
         with _unless_short():
             self._require_deaf_to_calls(batches)
+
+    def _probe_schedule(self, schedule: Schedule) -> int:
+        """Takes the scheduler through its first steps, and returns the last that it gets to."""
+        reached = [0]
+
+        def go_through(numbers: Iterable[int]) -> None:
+            for number in numbers:
+                reached.append(number)
+                schedule(number)
+
+        with self._lock, _unless_short():
+            self.scheduled(0)
+            for _, group in itertools.groupby(range(1, PROBED_STEPS), self.recorded_run.after):
+                numbers = list(group)
+                call = partial(self._of_batch.run, "schedule", partial(go_through, numbers), schedule.function)
+                self.scheduled(numbers[0])
+                self._run("schedule", numbers[0], call, schedule.function)
+        return reached[-1]
 
     def _sample(self, number: int) -> list[int]:
         """Makes a batch, and returns the hashes of its arrays. Of lazy rows it loads one."""
@@ -222,18 +291,21 @@ class Wall:
             scheduled = self.scheduled(step)
             batch, arrays = self._make(self.recorded_run.phase_of(step).batches, step, step)
             self._latest = step, batch
-        return scheduled | arrays
+        return scheduled | self.padded(step, "step", arrays)
 
     def evaluation_batch(self, function: str, number: int, steps: int) -> dict[str, Any]:
         """Makes a batch for an evaluation that follows so many `steps`."""
         batches = self.recorded_run.evaluations[function][1]
+        if self._schedule and self._schedule.position < steps:  # Going back could take as long as all earlier steps.
+            with _unless_short():
+                self.move_schedule(steps)
         batch, arrays = self._make(batches, number, steps)
         block = placing.own_block()  # In `for_shapes` no evaluation will follow, so no new shape is recorded.
         is_only_looked_at = block and block.number is None and batches.other_shapes(arrays)
         if not is_only_looked_at and not (self.is_pure and number >= _PROBED_BATCHES):
             with self.as_recorded(), self._refusing_for_good():
                 self._tape_for(max(steps - 1, 0), function, batch).confirm(batch, f"{batches.name}({number})")
-        return arrays
+        return self.padded(max(steps - 1, 0), function, arrays)
 
     def _make(self, batches: Batches, number: int, steps: int) -> tuple[Any, dict[str, Any]]:
         """Makes a batch as the eager loop would after so many `steps`. Returns it, and its arrays."""
@@ -269,15 +341,19 @@ class Wall:
             self.stand_ins.require_in_place()
             with self.stand_ins.lifted():
                 self._originals.require_unchanged()
-            position = step if scheduled_to is None else scheduled_to
-            if self._schedule and self._schedule.position != position:
-                self.scheduled(position, moves=True)
+            self.move_schedule(step if scheduled_to is None else scheduled_to)
             with self.as_recorded():
                 self._tape_for(step, "step", batch).confirm(batch, label)
 
     def as_batch(self, batches: Batches, steps: int, read: Callable[[], T]) -> T:
         """Calls a function that reads the data, under the rules for a batch that follows so many steps."""
-        return self._run(batches.name, steps, partial(self._apart_from_scheduler, read), batches.function)
+
+        def without_schedule() -> T:
+            own = self._schedule.own_variables if self._schedule else ()
+            with forbidden(self._schedule, self.recorded_run.recorder.session, batches.name, own):
+                return read()
+
+        return self._run(batches.name, steps, partial(self._apart_from_scheduler, without_schedule), batches.function)
 
     def scheduled(self, step: int, moves: bool = False) -> dict[str, Any]:
         """Returns the leaves that the schedule adds to a batch. If it `moves`, the scheduler is then at that step."""
@@ -290,6 +366,12 @@ class Wall:
             call = partial(self._of_batch.run, "schedule", partial(schedule, step, moves), schedule.function)
             settings = self._run("schedule", step, call, schedule.function)
         return {SCHEDULED + name: value for name, value in settings.items()}
+
+    def move_schedule(self, steps: int) -> None:
+        """Lets the scheduler set the variables that it would have set in the eager loop after so many steps."""
+        with self._lock:
+            if self._schedule and self._schedule.position != steps:
+                self.scheduled(steps, moves=True)
 
     def _run(self, who: str, steps: int, function: Callable[[], T], source: Any) -> T:
         variables = self.recorded_run.after(steps).variables

@@ -1,7 +1,7 @@
 """Finds quickly which of some variables a call has changed."""
 
 import operator
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
 import numpy as np
@@ -20,16 +20,22 @@ class Watch:
     """Watches a snapshot's places, but for its data sets. It leaves most comparisons to one call of `==`."""
 
     def __init__(self, snapshot: Snapshot) -> None:
-        groups = [x for x in snapshot.groups() if len(x.contents) <= MOST_ITEMS and _is_watched(x.owner.thing)]
+        self._snapshot, self._tensors = snapshot, list(filter(_is_watched, snapshot.tensors.values()))
+        self._take_groups()
+        self.restart()
+
+    def _take_groups(self) -> None:
+        groups = [x for x in self._snapshot.groups() if len(x.contents) <= MOST_ITEMS and _is_watched(x.owner.thing)]
         groups = [group for group in groups if not group.holder.is_fixed and not group.is_in_cache]
-        self._snapshot, self._groups = snapshot, sorted(groups, key=lambda group: group.holder.live is None)
+        self._groups = sorted(groups, key=lambda group: group.holder.live is None)
         self._live = [group.holder.live for group in groups if group.holder.live is not None]
         self._readers = [group.holder.read for group in groups if group.holder.live is None]
-        self._tensors = list(filter(_is_watched, snapshot.tensors.values()))
-        self.restart()
+        self._empty = self._snapshot.empty_tables()
 
     def restart(self) -> None:
         """Counts changes from now on."""
+        if any(self._empty):
+            self._take_groups()
         self._copies, self._readings = [container.copy() for container in self._live], self._read()
 
     def _read(self) -> tuple[list[Any], list[Hashable]]:
@@ -38,19 +44,36 @@ class Watch:
     def is_unchanged(self) -> bool:
         """Tells whether every place holds what it did."""
         try:
-            return self._live == self._copies and self._read() == self._readings
+            return self._live == self._copies and self._read() == self._readings and not any(self._empty)
         except Exception:  # Only two different objects are asked whether they are equal, and arrays cannot say.
             return False
 
-    def changed_variables(self) -> Iterator[Place]:
-        """Yields the variables that were assigned to, and those that hold an object which was altered."""
+    def _changed_keys(self) -> Iterator[tuple[Any, list[Any]]]:
+        """Yields each group of places, with the keys of those that were set or deleted."""
         for group, copy in zip(self._groups, [*self._copies, *self._readings[0]], strict=True):
             now = group.holder.read() if group.holder.live is None else group.holder.live
             old, new = (dict(enumerate(each)) if isinstance(each, list | set) else each for each in (copy, now))
-            keys = [key for key in {**old, **new} if not is_same(old.get(key, Watch), new.get(key, Watch))]
+            yield group, [key for key in {**old, **new} if not is_same(old.get(key, Watch), new.get(key, Watch))]
+
+    def has_changed(self) -> Callable[[Place], bool]:
+        """Returns a test for whether a place of any snapshot has changed. Where keys are positions, any item counts."""
+        changed = {(id(group.owner.thing), key) for group, keys in self._changed_keys() for key in keys}
+        owners = {owner for owner, _ in changed}
+
+        def test(place: Place) -> bool:
+            owner = id(place.group.owner.thing)
+            return (owner, place.key) in changed if isinstance(place.key, str) else owner in owners
+
+        return test
+
+    def changed_variables(self) -> Iterator[Place]:
+        """Yields the variables that were assigned to, and those that hold an object which was altered."""
+        for group, keys in self._changed_keys():
             places = [group.place(key) for key in keys if isinstance(key, str)]
             are_variables = len(places) == len(keys) and all(place.is_variable for place in places)
             yield from places if are_variables else self._snapshot.places_of(group.owner.thing)
+        for table in filter(None, self._empty):
+            yield from self._snapshot.places_of(table)
         for tensor, state in zip(self._tensors, self._readings[1], strict=True):
             yield from self._snapshot.places_of(tensor) if state_of_tensor(tensor) != state else ()
 

@@ -60,6 +60,7 @@ def noticing_callbacks(
         return tracer_for(frame, debugger) if is_watched or "/torch/nn/" in file else debugger
 
     previous = sys.gettrace()
+    vars(trace)["is_alone"] = previous is None  # It may then be suspended (tracing/unwatched.py).
     sys.settrace(trace)
     try:
         yield

@@ -10,7 +10,7 @@ import enum
 import math
 import pathlib
 import types
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -26,9 +26,12 @@ from meshcut.support.objects import Visit, Walk
 
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, types.CodeType})
 _ATOMS |= {torch.dtype, torch.device, torch.Size, Tripwire, pathlib.PosixPath, pathlib.PurePosixPath}
+_OF_NUMPY = (np.generic, np.dtype)
 _SIZED = (list, dict, np.ndarray, torch.Tensor)
 _MODULE_PARTS = ("_modules", "_parameters", "_buffers")
 """The dicts whose items a module shows as its attributes."""
+_TABLES = {name: type(x) for name, x in vars(torch.nn.Module()).items() if isinstance(x, dict | set)}
+"""Each module has these, mostly for hooks. They are three quarters of a model's objects, and nearly all are empty."""
 
 
 class Link(NamedTuple):
@@ -49,7 +52,7 @@ class _Opaque:
         return self.thing is other.thing or (self.thing == other.thing) is True
 
 
-@dataclass
+@dataclass(slots=True)
 class Place:
     """One variable, attribute or item."""
 
@@ -97,7 +100,7 @@ class Place:
         return holder.write is not None and not holder.is_cache and not holder.is_copy
 
 
-@dataclass
+@dataclass(slots=True)
 class _Object:
     thing: Any
     path: str
@@ -107,7 +110,7 @@ class _Object:
     groups: list["_Group"] = field(default_factory=list)
 
 
-@dataclass
+@dataclass(slots=True)
 class _Group:
     owner: _Object
     holder: Holder
@@ -160,6 +163,8 @@ class Snapshot:
         self._names, self._identify, self._most_items = names, identify, most_items
         self._by_path: dict[str, _Object] = {}
         self._paths = dict(names)
+        self._empty: dict[str, tuple[Any, _Group, str]] = {}
+        """The modules' empty tables, by their paths. One joins `_by_path` only when it is seen to hold something."""
         self._members: list[_Group] = []
         self._walk = Walk(self._look_into, nearest_first=True)
         with private.without_function_modes():
@@ -167,6 +172,7 @@ class Snapshot:
                 self._link(root, path, None)
             self._walk.finish()
             self._reach_members()
+        del self._walk  # It refers to this snapshot, and to an object for each visit.
 
     def _reach_members(self) -> None:
         """Looks into the objects that only sets hold. No path leads to them, so they cannot be state."""
@@ -183,6 +189,8 @@ class Snapshot:
         self.tensors, self.numbers = tensors, numbers
 
     def _link(self, thing: Any, path: str, place: Place | None) -> Link:
+        if (known := self._paths.get(id(thing), "")) in self._empty:
+            return Link(known)
         visit, is_new = self._walk.reach(thing)
         if is_new:
             path = self._unique(self._names.get(id(thing), path))
@@ -205,6 +213,7 @@ class Snapshot:
 
     def _look_into(self, _: Walk, visit: Visit) -> _Object:
         found: _Object = visit.found
+        tables = _TABLES if issubclass(type(found.thing), torch.nn.Module) else {}
         for holder in holders_of(found.thing):
             contents = holder.read()
             found.groups.append(group := _Group(found, holder, contents, contents, {}))
@@ -216,7 +225,11 @@ class Snapshot:
             group.described = {}
             for key, value in contents.items():
                 described_key = key
-                if not _is_atom(key):
+                if tables.get(key) is type(value) and not value and id(value) not in self._paths:
+                    path = self._paths[id(value)] = f"{found.path}.{key}"
+                    self._empty[path], group.described[key] = (value, group, key), Link(path)
+                    continue
+                if type(key) is not str and not _is_atom(key):
                     described_key = self._link(key, f"{found.path}.key", None)
                     group.keys[described_key] = key
                 elif type(key) is int and key in self._paths:  # As in `counts[id(parameter)]`.
@@ -228,22 +241,43 @@ class Snapshot:
     def _describe(self, value: Any, group: _Group, key: Any) -> Any:
         if _is_atom(value):
             return value
+        if id(value) in self._paths and id(value) not in self._names:
+            return Link(self._paths[id(value)])
         place = group.place(key)
         if isinstance(value, Number):
             self.numbers[self._unique(place.path)] = place
             return Number
         return self._link(value, place.path, place)
 
+    def _take_in(self, paths: Iterable[str]) -> None:
+        """Gives some of the empty tables the groups that they had."""
+        for path in list(paths):
+            table, group, key = self._empty.pop(path)
+            self._by_path[path] = found = _Object(table, path, group.place(key), type(table))
+            for holder, of_empty in zip(holders_of(table), holders_of(type(table)()), strict=True):
+                found.groups.append(_Group(found, holder, of_empty.read(), of_empty.read(), {}))
+
+    def _align_with(self, other: "Snapshot") -> None:
+        """Lets both have the groups of each table that is empty in only one."""
+        for one, two in ((self, other), (other, self)):
+            one._take_in(sorted(one._empty.keys() & two._by_path.keys()))
+
+    def empty_tables(self) -> list[Any]:
+        """Returns the modules' tables that `groups` has left out, since they are still empty."""
+        return [table for table, _, _ in self._empty.values()]
+
     def instances(self, kind: type) -> list[Any]:
         """Returns the objects of a class that were reached."""
         return [each.thing for each in self._by_path.values() if issubclass(type(each.thing), kind)]
 
     def groups(self) -> Iterator[_Group]:
-        """Yields every group of places."""
-        return (group for found in self._by_path.values() for group in found.groups)
+        """Yields every group of places, but for those of the `empty_tables`."""
+        self._take_in(path for path, each in self._empty.items() if each[0])
+        return (group for found in list(self._by_path.values()) for group in found.groups)
 
     def groups_with(self, later: "Snapshot") -> Iterator[tuple[_Group, _Group]]:
         """Yields each group of places that a later snapshot has too, with that one's."""
+        self._align_with(later)
         for path, old in self._by_path.items():
             if (new := later._by_path.get(path)) and new.thing is old.thing:
                 yield from zip(old.groups, new.groups, strict=False)
@@ -266,7 +300,7 @@ class Snapshot:
         for group in (*self.groups(), *self._members):
             for key, value in group.described.items():
                 if type(value) is Link:
-                    holding.setdefault(id(self._by_path[value.path].thing), []).append((group, key))
+                    holding.setdefault(id(group.contents[group.keys.get(key, key)]), []).append((group, key))
         return holding
 
     def lengths(self) -> dict[str, int]:
@@ -285,7 +319,8 @@ class Snapshot:
 
     def changes_until(self, later: "Snapshot") -> Iterator[Change]:
         """Yields the places that differ in a later snapshot, nearest to the roots first."""
-        for path, old in self._by_path.items():
+        self._align_with(later)
+        for path, old in list(self._by_path.items()):
             if (new := later._by_path.get(path)) is None:
                 continue  # The place that held it has changed.
             if old.identity != new.identity or len(old.groups) != len(new.groups):
@@ -313,6 +348,7 @@ class Snapshot:
     def counterpart(self, place: Place) -> Place | None:
         """Returns the place that has the same path as one in another snapshot, if there is one."""
         theirs = place.group.owner
+        self._take_in(self._empty.keys() & {theirs.path})
         ours, index = self._by_path.get(theirs.path), [id(each) for each in theirs.groups].index(id(place.group))
         if ours is None or len(ours.groups) != len(theirs.groups):
             return None
@@ -358,7 +394,7 @@ def _first_out_of_order(old: dict[Any, Any], new: dict[Any, Any]) -> tuple[Any, 
 
 def _is_atom(value: Any) -> bool:
     """Tells whether a value is immutable, and so can be compared with `==`."""
-    if type(value) in _ATOMS or isinstance(value, np.generic | np.dtype):
+    if type(value) in _ATOMS or isinstance(value, _OF_NUMPY):
         return True
     if isinstance(value, enum.Enum):  # A member may have been given attributes, or a value that can change.
         return _is_atom(value.value) and all(name.endswith("_") for name in vars(value))

@@ -56,10 +56,13 @@ _SHOWN_WHOLE: tuple[type, ...] = (
     *(random.Random, np.random.Generator, np.random.BitGenerator, np.random.RandomState, np.random.SeedSequence),
     *(np.ndarray, torch.Generator, threading.local),
 )
+_MADE_BY_DYNAMO = "__dynamo_disable"
+"""PyTorch keeps a wrapper in this attribute of a function, from its first call on."""
+_DICTS = (collections.OrderedDict, dict)
 _CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True, eq=False)
 class Holder:
     """A group of places in one object, such as its attributes or its items."""
 
@@ -87,6 +90,8 @@ def holders_of(thing: Any) -> Iterator[Holder]:
     """Yields every group of places in an object."""
     if type(thing) is Holder:
         yield thing
+    elif type(thing) is dict:
+        yield _mapping("{path}[{key}]", thing)
     elif is_meshcuts(thing) and hasattr(type(thing), "steps_done"):
         yield Holder("{path}.{key}", lambda: {"steps_done": thing.steps_done}, is_copy=True)
     elif thing is os.environ or is_meshcuts(thing):
@@ -103,7 +108,7 @@ def holders_of(thing: Any) -> Iterator[Holder]:
         else:
             yield _of_library(thing)
     elif isinstance(thing, type):
-        if _has_users_code(thing):
+        if has_users_code(thing):
             yield _of_class(thing)
             yield _fixed(dict(enumerate(thing.__bases__)))
         else:
@@ -140,10 +145,10 @@ def _of_library(owner: Any) -> Holder:
         for name in read().keys() - contents.keys():
             if name not in original:
                 delattr(owner, name)
-            elif _is_patch(variables[name]):
+            elif is_patch(variables[name]):
                 setattr(owner, name, original[name])
         for name, value in contents.items():
-            if (held := variables.get(name)) is not value and (is_setting(held) or _is_patch(value)):
+            if (held := variables.get(name)) is not value and (is_setting(held) or is_patch(value)):
                 setattr(owner, name, value)
 
     original = dict(variables := vars(owner))
@@ -155,10 +160,10 @@ def is_setting(value: Any) -> bool:
     if (kind := type(value)) in (dict, list, types.SimpleNamespace):
         items = value if kind is list else (value if kind is dict else vars(value)).values()
         return 0 < len(items) <= _MOST_SETTINGS and all(type(each) in _NUMBERS for each in items)
-    return kind in _NUMBERS or kind is str or value is None or _is_patch(value)
+    return kind in _NUMBERS or kind is str or value is None or is_patch(value)
 
 
-def _is_patch(value: Any) -> bool:
+def is_patch(value: Any) -> bool:
     return type(value) is types.FunctionType and is_users_file(value.__code__.co_filename)
 
 
@@ -171,7 +176,7 @@ def _of_function(function: types.FunctionType) -> Iterator[Holder]:
             cells[name].cell_contents = value
 
     yield Holder("{key}", functools.partial(closure_of, function), write, is_fixed=not cells)
-    yield _mapping("{path}.{key}", vars(function))
+    yield _mapping("{path}.{key}", vars(function), vars(function).keys() - {_MADE_BY_DYNAMO})
     yield _fixed({"code": code})
     if is_users_function(function):
         yield Holder(
@@ -216,8 +221,8 @@ def _of_instance(thing: Any) -> Iterator[Holder]:
         yield _mapping("{path}.{key}", vars(thing))
     if slots := slots_of(kind):
         yield attributes(thing, slots)
-    if _has_users_code(kind) or _library_of(kind) or isinstance(thing, torch.nn.Module | torch.optim.Optimizer):
-        yield Holder(kind.__name__, lambda: {"class": type(thing)}, is_fixed=not _has_users_code(kind))
+    if has_users_code(kind) or _library_of(kind) or isinstance(thing, torch.nn.Module | torch.optim.Optimizer):
+        yield Holder(kind.__name__, lambda: {"class": type(thing)}, is_fixed=not has_users_code(kind))
 
 
 def _of_native(thing: Any) -> Iterator[Holder]:
@@ -359,7 +364,7 @@ def _set_state(generator: torch.Generator, state: bytes) -> None:
 
 
 @functools.cache
-def _has_users_code(kind: type) -> bool:
+def has_users_code(kind: type) -> bool:
     """A library's class counts too once the user has replaced one of its methods."""
     files = [each.__code__.co_filename for each in vars(kind).values() if isinstance(each, types.FunctionType)]
     return kind.__module__ == "__main__" or is_users_class(kind) or any(map(is_users_file, files))
@@ -377,7 +382,7 @@ def _fixed(contents: dict[Any, Any]) -> Holder:
 
 
 def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection[Any] | None = None) -> Holder:
-    kind: Any = next((x for x in (collections.OrderedDict, dict) if isinstance(mapping, x)), type(mapping))
+    kind: Any = dict if type(mapping) is dict else next((x for x in _DICTS if isinstance(mapping, x)), type(mapping))
 
     def read() -> dict[Any, Any]:
         return dict(kind.items(mapping))  # A subclass's own methods might fill a lazy table.
@@ -393,7 +398,7 @@ def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection
                 mapping[key] = value
 
     live = mapping if type(mapping) in (dict, collections.OrderedDict, collections.defaultdict) else None
-    return Holder(label, read, write, followed, live=live)
+    return Holder(label, mapping.copy if type(mapping) is dict else read, write, followed, live=live)
 
 
 def _globals(variables: dict[str, Any], names: list[str]) -> Holder:

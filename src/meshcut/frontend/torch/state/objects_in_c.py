@@ -18,7 +18,8 @@ _MOST_BYTES = 1 << 16
 _TRUSTED = FRAMEWORKS | {"builtins", "types", "typing", "weakref", "re", "_abc", "_contextvars", "_struct", "_csv"}
 _TRUSTED |= {"_thread", "_multiprocessing", "tokenizers", "tiktoken", "safetensors", "pydantic_core", "pyarrow"}
 """The objects of these packages change in no way that a result depends on, or else the tape shows it."""
-_too_large: set[type] = set()
+_too_large: set[tuple[type, int]] = set()
+"""The class and the id of each object that is not compared. A small one of the same class still is."""
 
 
 class _Small(io.BytesIO):
@@ -39,7 +40,7 @@ def may_change_unseen(kind: Any) -> bool:
 
 def state_in_c(thing: Any) -> bytes | str | None:
     """Returns an object's pickle, or `UNKNOWN` if it has none. One as large as a dataset is not compared."""
-    if type(thing) in _too_large:
+    if (identity := (type(thing), id(thing))) in _too_large:
         return None
     pickler = pickle.Pickler(file := _Small(), pickle.HIGHEST_PROTOCOL)
     pickler.fast = True  # The bytes then do not depend on which equal parts are one object.
@@ -47,7 +48,7 @@ def state_in_c(thing: Any) -> bytes | str | None:
         try:
             pickler.dump(thing)
         except OverflowError:
-            _too_large.add(type(thing))
+            _too_large.add(identity)
             return None
         return file.getvalue()
     return UNKNOWN

@@ -18,6 +18,7 @@ from torch.overrides import TorchFunctionMode
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.symbolic import refusals
 from meshcut.frontend.torch.symbolic.numbers import Number
+from meshcut.support.contexts import setting
 
 enclosing: ContextVar[tuple[torch.Tensor, ...]] = ContextVar("enclosing", default=())
 """For each branch that the running code is in, whether it is the one taken."""
@@ -56,12 +57,8 @@ class _Branch(TorchFunctionMode):
         """How often each tensor from outside had been written to."""
 
     def run(self, function: Callable[..., Any], operands: Sequence[Any]) -> Any:
-        token = enclosing.set((*enclosing.get(), self._is_taken))
-        try:
-            with self, self._gating_custom_functions():
-                result = function(*private.map_leaves(self._gated, operands))
-        finally:
-            enclosing.reset(token)
+        with setting(enclosing, (*enclosing.get(), self._is_taken)), self, self._gating_custom_functions():
+            result = function(*private.map_leaves(self._gated, operands))
         with private.without_function_modes():  # An enclosing branch would show its own copies.
             if any(private.version_of(each) != version for each, version in self._versions.items()):
                 raise _written_outside()

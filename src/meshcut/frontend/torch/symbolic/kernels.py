@@ -21,6 +21,7 @@ from meshcut.frontend.torch.symbolic import refusals, registry
 from meshcut.frontend.torch.symbolic.dtypes import WIDE, cast, to_numpy
 from meshcut.frontend.torch.symbolic.values import Routine
 from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.support.contexts import setting
 
 Decomposer = Callable[[Callable[..., Any], Any, Any], tuple[list[Any], dict[int, Any]]]
 """Interprets a PyTorch function of some arguments with a key. Returns its results, and the operands that it wrote."""
@@ -107,8 +108,7 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
 
     def compute(*arrays: Any) -> list[Any]:
         context = registry.Translating(expected, described, arrays[-1] if key else None, decomposer)
-        token = registry.translating.set(context)
-        try:
+        with setting(registry.translating, context):
             positional, named = substitute((args, kwargs), iter(arrays))
             named = {name: each for name, each in named.items() if name not in outs}
             translate = registry.translation_of(op)
@@ -117,8 +117,6 @@ def build(op: private.Operator, args: Any, kwargs: Any, key: Any, decomposer: De
             if results is NotImplemented:
                 results, by_decomposition = decomposer(_decomposition(op, outs), (positional, named), context.key)
                 changed.update(by_decomposition)
-        finally:
-            registry.translating.reset(token)
         results = list(results) if isinstance(results, list | tuple) else [results]
         if translate and len(results) < len(targets) - len(changed):
             raise refusals.no_translation(op.name(), f"it has {len(targets)} results, but {len(results)} were returned")

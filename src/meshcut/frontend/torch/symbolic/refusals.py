@@ -10,7 +10,7 @@ from meshcut.frontend.torch.symbolic.values import Call
 from meshcut.job.user_code import describe_frames
 from meshcut.project.own_code import installed_path, is_model_file
 
-_FOR_A_LIBRARY = (
+FOR_A_LIBRARY = (
     "A library may look only at what all batches have in common, such as the size of their images. Give them one "
     "layout, compute the result in `batch` and pass it to the model, or turn the feature off in the model's config.\n"
     "Otherwise override this method with one that keeps all elements, and chooses with torch.where."
@@ -49,7 +49,7 @@ class NeedsData(Untraceable):
     """The call could be traced if its operands' elements were known."""
 
     def at(self, where: Any) -> BadInput:
-        remedy = _FOR_A_LIBRARY if is_in_library(where) else self.remedy
+        remedy = FOR_A_LIBRARY if is_in_library(where) else self.remedy
         return Untraceable(self.reason, remedy, self.may_be_a_test).at(where)
 
 
@@ -178,4 +178,11 @@ def move_to_an_unsure_device() -> Untraceable:
         'A tensor was moved to a computed "cpu", which may be the host or what a tensor on the mesh calls its device. '
         "Only a move to the host makes a copy, and this line would show the difference.",
         'Write "cpu" itself or x.device, or add copy=True.',
+    )
+
+
+def repeats_a_draw_of_make() -> Untraceable:
+    return Untraceable(
+        "This has the seed and the shape of a draw in make(), so eager PyTorch would give both the same numbers.",
+        "Keep that tensor in a buffer. If the two need not be the same, choose another seed here.",
     )

@@ -10,6 +10,7 @@ import jax.numpy as jnp
 import torch
 
 from meshcut.frontend.torch import private
+from meshcut.support.contexts import setting
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -106,11 +107,8 @@ def random_key() -> Any:
 def decomposed(op: private.Operator, *args: Any) -> list[Any]:
     """Returns an operator's results by PyTorch's decomposition, so that JAX can differentiate it. It checks nothing."""
     context = translating.get()
-    token = translating.set(replace(context, checks=[]))
-    try:
+    with setting(translating, replace(context, checks=[])):
         return context.interpret(private.decomposition(op), (args, {}), None)[0]
-    finally:
-        translating.reset(token)
 
 
 def require(holds: Any, otherwise: str) -> None:

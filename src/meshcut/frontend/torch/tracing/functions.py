@@ -1,7 +1,7 @@
 """Steps in above autograd, for the few functions that cannot be handled as ATen calls.
 
 These are the functions that hand a tensor's elements to Python, those that are given a `Number`, the `_foreach`
-functions, and attention, which PyTorch would break up before the interpreter saw it.
+functions, and attention and recurrent layers, which PyTorch would break up before the interpreter saw them.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ import torch
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.operators.attention import scaled_dot_product_attention
+from meshcut.frontend.torch.operators.recurrent import RECURRENT, recurrent
 from meshcut.frontend.torch.state.shared_memory import SharedMemory
 from meshcut.frontend.torch.symbolic import refusals
 from meshcut.frontend.torch.symbolic.callers import outcome_without_error
@@ -25,6 +26,7 @@ from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.subscripts import subscript
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor, is_unknown_scalar
 from meshcut.frontend.torch.tracing import devices, fused
+from meshcut.frontend.torch.tracing.sparse_lookups import ASKING_FOR_KIND, SparseLookups
 
 
 class Knowledge(Protocol):
@@ -67,11 +69,13 @@ class Functions(devices.OnCpu):
     def __init__(self, knowledge: Knowledge) -> None:
         super().__init__()
         self._knowledge = knowledge
+        self._sparse = SparseLookups()
         self._patches: list[contextlib.ExitStack] = []
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
             if not self._patches:  # It is entered again around a backward pass.
+                stack.enter_context(self._sparse.with_lazy_adagrad())
                 stack.enter_context(fused.rounding_once())
                 stack.enter_context(mock.patch.object(torch.UntypedStorage, "data_ptr", _address))
             self._patches.append(stack.pop_all())
@@ -84,6 +88,8 @@ class Functions(devices.OnCpu):
 
     def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
         if name == "__get__":
+            if function in ASKING_FOR_KIND:
+                self._sparse.check_question(*args)
             return function(*args)
         if Masked in map(type, (*args, *kwargs.values())):
             with self:
@@ -128,6 +134,10 @@ class Functions(devices.OnCpu):
             args, kwargs = (), {key: torch.as_tensor(x) if key.endswith("_lengths") else x for key, x in kwargs.items()}
         elif name.startswith("scaled_dot_product_attention"):
             return scaled_dot_product_attention(*args, **kwargs)
+        elif name in ("embedding", "embedding_bag") and kwargs.get("sparse"):
+            kwargs = self._sparse.made_dense(args[1], kwargs)
+        elif name in RECURRENT and not kwargs:
+            return recurrent(function, name, *args)
         if name.startswith("_foreach_"):
             with self:
                 return _foreach(name.removeprefix("_foreach_").partition(".")[0], args, kwargs)

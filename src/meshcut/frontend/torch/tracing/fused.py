@@ -1,7 +1,7 @@
 """Stands in for the kernels of the fused optimizers, which compute in float32 and round each result once."""
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
@@ -18,15 +18,15 @@ def rounding_once() -> Iterator[None]:
     with ExitStack() as stack:
         for name in ("adam", "sgd", "adagrad"):
             module = sys.modules[f"torch.optim.{name}"]
-            update = partial(_in_float32, getattr(module, f"_single_tensor_{name}"))
+            update = partial(_in_float32, module, f"_single_tensor_{name}")
             stack.enter_context(mock.patch.object(module, f"_fused_{name}", update))
         yield
 
 
-def _in_float32(update: Callable[..., None], *lists: list[Any], **settings: Any) -> None:
+def _in_float32(module: Any, name: str, *lists: list[Any], **settings: Any) -> None:
     """`lists` are the parameters, their gradients, and each part of the state. SGD adds its buffers to the last."""
     wide = [[x.float() if x is not None and x.dtype in _NARROW else x for x in tensors] for tensors in lists]
-    update(*wide, **settings)
+    getattr(module, name)(*wide, **settings)
     for tensors, updated in zip(lists[:1] + lists[2:], wide[:1] + wide[2:], strict=True):
         for at, new in enumerate(updated):
             if tensors[at] is None:

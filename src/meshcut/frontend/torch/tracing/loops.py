@@ -20,7 +20,7 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.symbolic import tensors, values
 from meshcut.frontend.torch.symbolic.recordings import Numbering, calls_behind, placeholder
 from meshcut.frontend.torch.symbolic.values import Call, Routine, Value
-from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.frontend.torch.tracing.replay import Replay, without_lines
 
 _ROUTINES: dict[Hashable, Routine] = {}
 """Two recordings of one loop must share a routine, or `Numbering` would tell them apart."""
@@ -44,7 +44,7 @@ def repeat(
     holes = [_hole(at, each.shape, each.dtype) for at, each in enumerate(initial[1:], 1)]
     for tensor, hole in zip(carried, holes, strict=True):
         replay.bind(tensor, hole)
-    draw, write, checks = replay.draw, replay.write, defaultdict[str, list[Value]](list)
+    draw, write, noted = replay.draw, replay.write, defaultdict[str, list[Value]](list)
     start, own = values.next_serial(), [each.untyped_storage() for each in carried]
 
     def guarded_write(tensor: torch.Tensor, *rest: Any) -> None:
@@ -53,9 +53,10 @@ def repeat(
             raise NotCarried
         write(tensor, *rest)
 
-    within: Any = {"conditions": checks, "write": guarded_write, "draw": lambda x: replay.fold_in(draw(x), trip)}
+    within: Any = {"conditions": noted, "write": guarded_write, "draw": lambda x: replay.fold_in(draw(x), trip)}
     with mock.patch.multiple(replay, **within):
         results = [replay.value(each) for each in (body(), *carried)]
+    checks = without_lines(noted)  # In a rerun, equal checks all have the line of the first.
     loop = _Loop.cut(most, [trip, *holes], [[each] for each in results] + list(checks.values()))
     if (form := loop.form()) not in _ROUTINES:
         _ROUTINES[form] = Routine(loop.run, [*initial, *loop.outside], is_wide=True)

@@ -23,6 +23,7 @@ from meshcut.frontend.torch.symbolic.dtypes import widened
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.registry import SHAPE_RULES, entry, translation
 from meshcut.project.own_code import is_users_file
+from meshcut.support.contexts import setting
 
 _START_AT_ZERO = ("SGD", "Adam", "AdamW", "Adamax", "Adadelta", "RAdam", "RMSprop", "Muon")
 """For these optimizers, a state of zeros is the same as none."""
@@ -55,11 +56,8 @@ class Scaling:
         roots = {"optimizer": optimizer, "hooks": private.HOOKS_OF_ALL_OPTIMIZERS, "step": step}
         call, is_skipped = next(self._calls), torch.stack(list(overflows)).sum() != 0
         states = TensorStates(before := Snapshot(roots))
-        token = enclosing.set((*enclosing.get(), ~is_skipped))  # A hook may assert that the gradients are finite.
-        try:
+        with setting(enclosing, (*enclosing.get(), ~is_skipped)):  # A hook may assert that the gradients are finite.
             result = step()
-        finally:
-            enclosing.reset(token)
         as_zeros = starts_at_zero(optimizer) and not self.is_state_read
         self.has_zeroed |= as_zeros
         after, written = Snapshot(roots), states.written()

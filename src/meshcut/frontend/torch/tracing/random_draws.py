@@ -35,12 +35,22 @@ def has_meshcuts_seed(generator: torch.Generator) -> bool:
     return generator.initial_seed() % (1 << 32) == _SEED
 
 
+def _advance(generator: torch.Generator) -> int:
+    """Moves a generator on, and returns a number for the place where it stood."""
+    with private.without_modes():
+        return int(torch.randint(1 << 62, (), generator=generator, device="cpu"))
+
+
 class Draws:
     """The draws of one step, or of the making of a model."""
 
-    def __init__(self, is_step: bool, serial: int = 0) -> None:
+    def __init__(self, is_step: bool, serial: int = 0, earlier: "Draws | None" = None) -> None:
         """`serial` tells steps apart by the seed's upper half, which does not affect the draws."""
         self._is_step, self._seed = is_step, _SEED + ((serial + 1) << 32)
+        self._of_make: set[tuple[int, torch.Size]] = earlier._of_make if earlier else set()
+        """The generator's place and the shape of each draw of `make`. A draw with the same two repeats that one."""
+        self._place: int | None = None
+        """The generator's place at the present draw, if that is one of `make` or could repeat one."""
         self._owners: dict[int, int] = {}
         self._real_bytes = 0
         self._has_drawn_unseeded = False
@@ -64,13 +74,26 @@ class Draws:
         It must if the step has seeded the generator itself, or has put back a state from before it began.
         """
         generator = next((each for each in arguments if isinstance(each, torch.Generator)), torch.default_generator)
-        with private.without_modes():
-            drawn = int(torch.randint(1 << 62, (), generator=generator, device="cpu"))
+        drawn = _advance(generator)
         self._has_drawn_unseeded |= generator.initial_seed() == self._seed
         number = drawn % (1 << 32)
         while self._owners.setdefault(number, drawn) != drawn:  # JAX folds in only 32 bits, and those may collide.
             number = (number + 1) % (1 << 32)
-        return number, self._is_step and generator.initial_seed() not in (_SEED, self._seed)
+        is_fixed = self._is_step and generator.initial_seed() not in (_SEED, self._seed)
+        self._place = drawn if is_fixed or not self._is_step else None
+        return number, is_fixed
+
+    def repeats_make(self, result: Any) -> bool:
+        """Takes the result of any operator, and tells whether it is a draw that eager PyTorch would share with `make`.
+
+        The two would differ here, since `make` draws from the run's first key or in PyTorch, and no step does.
+        """
+        place, self._place = self._place, None
+        if place is None or not isinstance(result, torch.Tensor):
+            return False
+        if not self._is_step:
+            self._of_make.add((place, result.shape))
+        return self._is_step and (place, result.shape) in self._of_make
 
     def seeds_of_run(self, before: Seeds, of_cuda: int | None) -> Seeds:
         """Returns the seeds that decide a run, once `make` has run. It may have replaced those from `before` it."""
@@ -97,7 +120,9 @@ class Draws:
             return result
 
         with private.without_modes():
-            self._real_bytes += run("meta", generator=None).nbytes
+            like = run("meta", generator=None)
+            self._of_make.add((_advance(kwargs["generator"].clone_state()), like.shape))
+            self._real_bytes += like.nbytes
             return run("cpu") if self._real_bytes <= MOST_REAL_BYTES else None
 
     def note(self, op: private.Operator, args: Any, result: Any) -> None:

@@ -10,9 +10,10 @@ interpreter.py gives each operator its meaning. This file adds what a whole step
 backward pass, the barriers of checkpointing, random numbers, and the errors that eager PyTorch would raise as it ran.
 """
 
+import re
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import cache, partial, reduce
 from typing import Any, Self
@@ -48,6 +49,7 @@ from meshcut.frontend.torch.tracing.interpreter import Interpreter, computes
 from meshcut.frontend.torch.tracing.loss_scaling import Scaling
 from meshcut.frontend.torch.tracing.memo import Memo
 from meshcut.frontend.torch.tracing.random_draws import Draws
+from meshcut.frontend.torch.tracing.unwatched import unwatched
 
 
 class Replay(Interpreter):
@@ -122,7 +124,7 @@ class Replay(Interpreter):
     def begin_step(self, key: Any, serial: int = 1) -> None:
         """Starts a step that draws from `key`, with no checks. No other step may have its `serial`."""
         self.key = values.given(key)
-        self._random = Draws(is_step=True, serial=serial)
+        self._random = Draws(is_step=True, serial=serial, earlier=self._random)
         self._random.seed()
         self._cuda.reset()
         self.conditions.clear()
@@ -263,7 +265,7 @@ class Replay(Interpreter):
             try:
                 if self.memo and computes(op):
                     return self._remembered(self.memo, op, args, kwargs or {})
-                return self.dispatch(op, args, kwargs or {})
+                return unwatched(self.dispatch, op, args, kwargs or {})
             except refusals.Untraceable as refusal:
                 self._locate()
                 raise self.refuse(refusal) from None
@@ -312,6 +314,8 @@ class Replay(Interpreter):
             if not (arguments := self._with_layout(op, args, kwargs)):
                 raise
             return self.compute(op, *arguments)
+        if self._random.repeats_make(result):
+            raise refusals.repeats_a_draw_of_make()
         self._random.note(op, args, result)
         if op is torch.ops.aten.lift_fresh.default and not args[0].untyped_storage().resizable():
             self.contents(result).shared = args[0]
@@ -448,6 +452,14 @@ class Replay(Interpreter):
         self.conditions[text].append(holds)
         if self.memo:
             self.memo.note_check(text, holds)
+
+
+def without_lines(conditions: Mapping[str, list[Value]]) -> dict[str, list[Value]]:
+    """Returns some `Replay.conditions` by their messages alone."""
+    found: dict[str, list[Value]] = {}
+    for text, each in conditions.items():
+        found.setdefault(re.sub(r"^.*:\d+: ", "", text), []).extend(each)
+    return found
 
 
 def _as_float(x: Any) -> Any:

@@ -4,7 +4,7 @@ Transformers' logits processors and stopping criteria are given sequences that g
 for ever, so only those that are listed here are allowed. A subclass is not.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -23,6 +23,7 @@ _OF_LENGTHS: dict[str, Callable[[Any], tuple[int, int]]] = {
     "SuppressTokensAtBeginLogitsProcessor": lambda x: (x.begin_index, x.begin_index + 1),
 }
 """Each of these does one thing while the length is in a range, and nothing otherwise."""
+_LEAST_LENGTHS = ("MinLengthLogitsProcessor", "MinNewTokensLengthLogitsProcessor")
 _PENALTY, _NGRAMS = "RepetitionPenaltyLogitsProcessor", "NoRepeatNGramLogitsProcessor"
 _LENGTH, _STOP = "MaxLengthCriteria", "EosTokenCriteria"
 
@@ -38,12 +39,9 @@ def may_end_early(criteria: Any) -> bool:
     return any(name_of(each) != _LENGTH for each in criteria)
 
 
-def unlisted(processors: Any, criteria: Any, prompt_length: int) -> list[str]:
+def unlisted(processors: Any, criteria: Any) -> list[str]:
     """Returns the names of the processors and criteria that a `Sampler` cannot apply."""
     names = [name for name in map(name_of, processors) if name not in {*_OF_SCORES, *_OF_LENGTHS, _PENALTY, _NGRAMS}]
-    ignored = [getattr(each, "prompt_ignore_length", None) for each in processors]
-    if any(isinstance(each, int) and each > prompt_length for each in ignored):
-        names.append("a prompt_ignore_length beyond the prompt")
     return names + [name for name in map(name_of, criteria) if name not in (_LENGTH, _STOP)]
 
 
@@ -54,7 +52,7 @@ class Sampler:
         self.prompts, self._processors, self._config = prompts, processors, config
         self._stops = [each.eos_token_id for each in criteria if name_of(each) == _STOP]
         rows, start = prompts.shape
-        self.most = max(1, min(each.max_length for each in criteria if name_of(each) == _LENGTH) - start)
+        self.most = max(1, min(int(each.max_length) for each in criteria if name_of(each) == _LENGTH) - start)
         """The most new tokens."""
         self._pad = config._pad_token_tensor.reshape(()) if self._stops else torch.tensor(0)
         self.sequences = torch.cat([prompts, self._pad.expand(rows, self.most)], 1)
@@ -100,21 +98,60 @@ class Sampler:
             start, stop = _OF_LENGTHS[name](processor)
             changed = processor(history.new_zeros(len(history), start), scores)
             return torch.where((start <= length) & (length < stop), changed, scores)
-        if name == _PENALTY and not is_first:  # A token is penalised once, however often it occurs.
-            history = torch.where(torch.arange(self.sequences.size(1)) < length, self.sequences, self.token[:, None])
+        if name == _PENALTY and not is_first:  # The columns that are still empty get a spare token, which is dropped.
+            spare = scores.size(1)
+            history = torch.where(torch.arange(self.sequences.size(1)) < length, self.sequences, spare)
+            penalised: torch.Tensor = processor(history, torch.nn.functional.pad(scores, (0, 1)))
+            return penalised[:, :spare]
         processed: torch.Tensor = processor(history, scores)
         return processed
 
-    def result(self) -> Any:
-        """Returns what `generate` does."""
-        from transformers.generation import GenerateDecoderOnlyOutput
+    def has_open_width(self) -> bool:
+        """Tells whether all rows may stop before the last column."""
+        stops, last = {x for each in self._stops for x in each.tolist()}, self.sequences.size(1) - 1
+        is_forced = any(name_of(each).startswith("Forced") for each in self._processors)  # That may be a stop token.
+        for each in () if is_forced else self._processors:
+            if name_of(each) in _LEAST_LENGTHS and _OF_LENGTHS[name_of(each)](each)[1] >= last:
+                stops -= set(each.eos_token_id.tolist())
+        return bool(stops) and self.most > 1
 
-        if not self._config.return_dict_in_generate:
-            return self.sequences
-        by_token: Any = {name: each.unbind() for name, each in self._kept.items() if name != "logprobs"}
-        output = GenerateDecoderOnlyOutput(**{"sequences": self.sequences} | by_token)
-        output["logprobs"] = self._kept["logprobs"].T.contiguous()
-        return output
+    def answer(self) -> dict[str, torch.Tensor]:
+        """Returns the sequences, the number of their new columns, and what is kept of each of those."""
+        return {"sequences": self.sequences, "unused": self.most - self.count, **self._kept}
+
+
+def trimmed(answer: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns a sampler's `answer` of real tensors, without the columns that follow the stop of the last row."""
+    rest = dict(answer)
+    end = -int(rest.pop("unused")) or None
+    sequences = rest.pop("sequences")[:, :end].contiguous()
+    return {"sequences": sequences} | {name: None if x is None else x[:end] for name, x in rest.items()}
+
+
+def result_of(answer: Mapping[str, Any], config: Any) -> Any:
+    """Returns a sampler's `answer` as `generate` does."""
+    from transformers.generation import GenerateDecoderOnlyOutput
+
+    if not config.return_dict_in_generate:
+        return answer["sequences"]
+    by_token: Any = {name: answer[name].unbind() for name in ("scores", "logits") if name in answer}
+    output = GenerateDecoderOnlyOutput(**{"sequences": answer["sequences"]} | by_token)
+    output["logprobs"] = answer["logprobs"].T.contiguous()
+    return output
+
+
+def padded(result: Any, length: int, config: Any) -> Any:
+    """Returns a result of `generate` whose sequences have this length."""
+    sequences = result if torch.is_tensor(result) else result.sequences
+    if (missing := length - sequences.size(1)) <= 0:
+        return result
+    sequences = torch.nn.functional.pad(sequences, (0, missing), value=int(config._pad_token_tensor))
+    if torch.is_tensor(result):
+        return sequences
+    result.sequences = sequences
+    for name in result.keys() & {"scores", "logits"}:
+        result[name] += (torch.zeros_like(result[name][0]),) * missing
+    return result
 
 
 def _drawn(chances: torch.Tensor) -> torch.Tensor:

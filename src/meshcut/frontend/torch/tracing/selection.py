@@ -47,6 +47,8 @@ _EFFECTS = ("subprocess.", "socket.", "shutil.", *(f"os.{name}" for name in _OF_
 """The starts of the audit events that change something outside the process."""
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 """The flags with which opening a file may change it."""
+EXPECTED_TESTS: set[tuple[str, int]] = set()
+"""The files and lines that are rewritten from the first attempt on, which saves recording again."""
 
 
 class _Differs(BadInput):
@@ -57,7 +59,7 @@ class Selections:
     """The lines of a job whose tests are selected, with the refusal that each has had."""
 
     def __init__(self) -> None:
-        self._refusals: dict[tuple[str, int], str] = {}
+        self._refusals = dict.fromkeys(sorted(EXPECTED_TESTS), "A test depends on a tensor's value.")
         self._functions: list[tuple[FunctionType, CodeType, CodeType]] = []
 
     def is_new(self, refusal: Undecided) -> bool:

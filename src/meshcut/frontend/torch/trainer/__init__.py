@@ -3,6 +3,5 @@
 steps.py        has the trainer prepare itself, and takes its steps. Start here
 arguments.py    declares which arguments, callbacks and methods are honoured, and refuses all others
 batches.py      gives each step the batches that the trainer's own loop would
-joining.py      says when the parts of a step may be one batch
 published.py    lets the workers read the weights that the trainer has loaded
 """

@@ -1,14 +1,15 @@
 """Gives each step the examples that a trainer's own loop would, in its order and with its short batches.
 
-A step that accumulates gets its *parts*, which the trainer's collator makes one by one, unless they may be joined.
+A step that accumulates gets its *parts*, which the trainer's collator makes one by one.
 """
 
 import itertools
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache
 from typing import Any
 
+import msgspec
 import numpy as np
 from torch.utils.data import DataLoader, Dataset
 
@@ -17,26 +18,25 @@ from meshcut.data.loader_streams import LoadedStream
 from meshcut.data.loaders import collated
 from meshcut.data.samplers import Sampling, plain_loader
 from meshcut.data.schedules import as_feed
-from meshcut.data.seeding import seeded
-from meshcut.data.sources import Opened, forget_source
+from meshcut.data.seeding import Generators, seeded
+from meshcut.data.sources import Opened
 from meshcut.data.stacking import Records
 from meshcut.errors import BadInput
-from meshcut.frontend.torch.trainer.joining import joined, may_join_examples, may_join_rows
 
 
 class TrainingBatches:
     """A trainer's loader, as one whose items are whole steps."""
 
-    def __init__(self, trainer: Any, given: Any) -> None:
+    def __init__(self, trainer: Any, given: Any, generators: Generators | None = None) -> None:
+        """`generators` are the global ones, as `train` would find them. By default they have the trainer's seed."""
         if not is_data_loader(given) or given.batch_sampler is None:
             raise BadInput(f"The trainer's loader is a {type(given).__name__}. Give a DataLoader with a batch size.")
-        self._own = own = plain_loader(given)
+        own = plain_loader(given)
+        self._collator = own.collate_fn
         self.accumulated: int = trainer.args.gradient_accumulation_steps
-        self.seed: int = trainer.args.seed
+        self.generators = generators or Generators.of_seed(trainer.args.seed)
         counts = trainer.set_initial_training_values(trainer.args, given)
         _, self.steps_an_epoch, *_, self.batches_an_epoch, self.steps = counts
-        self._joins_examples = self.accumulated == 1 or may_join_examples(trainer, own.collate_fn, self._are_even)
-        self.joins_rows = not self._joins_examples and may_join_rows(trainer, self._sample)
         workers = {name: getattr(own, name) for name in ("num_workers", "prefetch_factor", "timeout", "worker_init_fn")}
         if is_stream(own.dataset):
             self.loader: Any = as_feed(_StreamedSteps(own, self))
@@ -47,25 +47,22 @@ class TrainingBatches:
 
     def parts_of(self, batch: Any) -> list[Any]:
         """Returns the batches for which a step calls `training_step`."""
-        return [batch] if self._joins_examples or self.joins_rows else batch["parts"][: len(batch["present"])]
+        return list(batch["parts"][: len(batch.get("present", batch["parts"]))])
 
-    def _are_even(self) -> bool:
-        return is_stream(self._own.dataset) or len(set(map(len, Sampling(self._own).batches_of_a_pass()))) == 1
+    def epoch_after(self, steps: Any, batch: Any) -> Any:
+        """Returns the trainer's `state.epoch` after so many steps, the last of which has had this batch."""
+        if "passes" in batch:
+            return batch["passes"] + batch["parts_read"] / self.batches_an_epoch
+        epochs, steps = divmod(steps, self.steps_an_epoch)
+        return epochs + steps * self.accumulated / self.batches_an_epoch
 
-    def _sample(self) -> Any:
-        if not is_stream(self._own.dataset):
-            return collated(self._own.collate_fn, _Steps(self._own, self)[0][0], 0)
-        stream = LoadedStream(self._own)
-        forget_source(stream)
-        return collated(self._own.collate_fn, [stream.first()], 0)
-
-    def collate(self, groups: Sequence[list[Any]]) -> Any:
+    def collate(self, groups: Sequence[list[Any]]) -> dict[str, Any]:
         """Makes a step's batch. If an epoch's last step has fewer parts, one is repeated, so the leaves stay."""
-        groups = [list(itertools.chain(*groups))] if self._joins_examples else groups
-        parts = [collated(self._own.collate_fn, group, random.getrandbits(63)) for group in groups]
-        if self._joins_examples or self.joins_rows:
-            return joined(parts) if self.joins_rows else parts[0]
-        return {"parts": parts + parts[:1] * (self.accumulated - len(parts)), "present": np.ones(len(parts), np.int32)}
+        parts = [collated(self._collator, group, random.getrandbits(63)) for group in groups]
+        batch: dict[str, Any] = {"parts": parts + parts[:1] * (self.accumulated - len(parts))}
+        if isinstance(parts[0], Mapping) and "position_ids" in parts[0] and "attention_mask" not in parts[0]:
+            batch["tokens"] = np.array([np.prod(each["position_ids"].shape) for each in batch["parts"]], np.int32)
+        return batch if self.accumulated == 1 else batch | {"present": np.ones(len(parts), np.int32)}
 
 
 class _Steps(Dataset[Any]):
@@ -80,7 +77,7 @@ class _Steps(Dataset[Any]):
 
     def __getitem__(self, step: int) -> list[list[Any]]:
         epoch, place = divmod(step, self._batches.steps_an_epoch)
-        groups = self._epoch(epoch, self._batches.seed)[
+        groups = self._epoch(epoch, self._batches.generators)[
             place * self._batches.accumulated : (place + 1) * self._batches.accumulated
         ]
         fetch = getattr(self._dataset, "__getitems__", None)
@@ -88,7 +85,7 @@ class _Steps(Dataset[Any]):
 
 
 class _StreamedSteps(LoadedStream):
-    """A stream whose records are the examples of each part of a step. So a pass ends as a trainer's does."""
+    """A stream whose records are steps, with their place in the pass. So a pass ends as a trainer's does."""
 
     keeps_workers_batches, follows_runs_seed = True, False
 
@@ -97,13 +94,26 @@ class _StreamedSteps(LoadedStream):
         self._batches, self.batch_size = batches, 1
 
     def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
-        records, save = super().open(lane, passes, seed, state)
+        read, inner = msgspec.msgpack.decode(state) if state else (0, None)
+        records, save = super().open(lane, passes, seed, inner)
         parts = records if self._loader.num_workers else _in_lists(records, self._loader.batch_size or 1)
-        return Opened(_in_lists(parts, self._batches.accumulated), save)
+
+        def steps() -> Iterator[tuple[list[Any], int, int]]:
+            nonlocal read
+            for groups in _in_lists(parts, self._batches.accumulated):
+                read += len(groups)
+                yield groups, passes, read
+
+        def save_with_count() -> bytes:
+            inner = save() if save else b""
+            return inner and msgspec.msgpack.encode((read, inner))
+
+        return Opened(steps(), save and save_with_count)
 
     def assemble(self, records: Records) -> Any:
+        groups, passes, read = records.load([0])[0]
         with seeded(records.seed):
-            return self._batches.collate(records.load([0])[0])
+            return self._batches.collate(groups) | {"passes": passes, "parts_read": read}
 
 
 def _in_lists(items: Iterator[Any], size: int) -> Iterator[list[Any]]:

@@ -5,7 +5,9 @@ the scheduler are prepared by the trainer. Each step then calls its `training_st
 """
 
 import contextlib
+import gc
 import inspect
+import linecache
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from numbers import Real
@@ -16,25 +18,31 @@ from unittest import mock
 import jax
 import torch
 
-from meshcut.data.seeding import seeded
+from meshcut.data.seeding import Generators, seeded
 from meshcut.frontend.torch.batches.batch_layout import FOR_ANY_BATCH
 from meshcut.frontend.torch.job import job
+from meshcut.frontend.torch.padding.lengths import Probed
 from meshcut.frontend.torch.state.scalars import as_number
 from meshcut.frontend.torch.symbolic.numbers import Number
-from meshcut.frontend.torch.symbolic.tensors import TracedTensor
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of
 from meshcut.frontend.torch.tracing.device_arguments import with_any_device_map
 from meshcut.frontend.torch.tracing.loading import loading_lazily
 from meshcut.frontend.torch.tracing.replay import Replay
+from meshcut.frontend.torch.tracing.selection import EXPECTED_TESTS
 from meshcut.frontend.torch.tracing.session import EAGER
 from meshcut.frontend.torch.trainer.arguments import library_class, refuse_what_is_not_honoured, run_options
 from meshcut.frontend.torch.trainer.batches import TrainingBatches
-from meshcut.frontend.torch.trainer.joining import requiring_count
 from meshcut.frontend.torch.trainer.published import PublishedWeights
 from meshcut.job import Job
 from meshcut.job.evaluation import Evaluation
 from meshcut.job.user_code import user_code
+from meshcut.metrics.combining import Mean
 
 _DATA = ("train_dataset", "eval_dataset", "data_collator")
+_OF_A_COUNT = " > 0 else 0.0"
+"""TRL tests in this way whether a batch has any token to take a mean over."""
+_LENGTHS = Probed((32, 64, 96, *(quarters << power for power in range(5, 16) for quarters in range(4, 8))))
+"""There are four from one power of two to the next, so a tenth of a padded batch is padding on average."""
 _TOKENIZERS = ("processing_class", "_tokenizer")
 
 
@@ -52,15 +60,17 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
     """
     create = trainer if callable(trainer) else lambda: trainer
     given, seed = _without_weights(create) if callable(trainer) else (trainer, torch.initial_seed())
-    known = library_class(given)
+    known, generators = library_class(given), None if callable(trainer) else Generators()
     refuse_what_is_not_honoured(given)
-    FOR_ANY_BATCH.add(inspect.getfile(known))
+    FOR_ANY_BATCH.add(file := inspect.getfile(known))
+    EXPECTED_TESTS.update((file, at) for at, line in enumerate(linecache.getlines(file), 1) if _OF_A_COUNT in line)
     with (
         user_code("asking the trainer for its data", remedy="Correct this so that trainer.train() runs."),
         seeded(seed),
     ):
         loader = given.get_train_dataloader()
-        batches, sets = TrainingBatches(given, loader), dict(_evaluation_loaders(given))
+        batches = TrainingBatches(given, loader, generators)
+        sets = dict(_evaluation_loaders(given))
     unwalked, published, made, scheduling = _Unwalked(loader), PublishedWeights(), SimpleNamespace(), SimpleNamespace()
 
     def make() -> tuple[torch.nn.Module, torch.optim.Optimizer]:
@@ -76,11 +86,12 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
         with _in_one_chunk():
             loss, *_ = made.trainer.prediction_step(made.trainer.model, batch, True)
         logged = {name.removeprefix("eval_"): value for name, value in _logged(made.trainer).items()}
-        return {name: value for name, value in logged.items() if name != "epoch"} | {"loss": loss}
+        # The trainer weighs only its loss by a batch's examples.
+        return {name: Mean(value, 1) for name, value in logged.items() if name != "epoch"} | {"loss": loss}
 
     evaluations = {name: Evaluation(evaluate, each) for name, each in sets.items()} | options.pop("evaluations", {})
     tokenizer = given.processing_class or getattr(given.data_collator, "tokenizer", None)
-    options = {"tokenizer": tokenizer, "evaluations": evaluations, **options}
+    options = {"tokenizer": tokenizer, "evaluations": evaluations, "lengths": _LENGTHS, **options}
     defaults = run_options(given.args, batches.steps, batches.steps_an_epoch)
     return job(mesh, make, step, batches.loader, lambda _: scheduling.scheduler, run_options=defaults, **options)
 
@@ -137,6 +148,7 @@ def _prepare(trainer: Any, loader: _Unwalked, published: PublishedWeights) -> to
         stack.enter_context(mock.patch.dict(vars(trainer.callback_handler), on_train_begin=begin))
         stack.enter_context(mock.patch.object(trainer, "get_train_dataloader", lambda: loader))
         stack.enter_context(mock.patch.object(trainer.accelerator, "prepare_optimizer", lambda own, **_: own))
+        stack.enter_context(mock.patch.object(gc, "collect"))  # Accelerate would scan the whole heap, for seconds.
         trainer.train()
     for owner in (vars(trainer), vars(trainer.callback_handler)):
         owner.update({name: _Unwalked(owner[name]) for name in _TOKENIZERS if owner.get(name) is not None})
@@ -162,11 +174,12 @@ def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: An
     model, args, state, parts = trainer.model, trainer.args, trainer.state, batches.parts_of(batch)
     parts, items = trainer.get_batch_samples(iter(parts), len(parts), args.device)
     trainer.current_gradient_accumulation_steps = len(parts)
-    with _in_one_chunk(), requiring_count(trainer) if batches.joins_rows else contextlib.nullcontext():
+    with _in_one_chunk():
         loss = 0
         for number, part in enumerate(parts, 1):
             trainer.accelerator.gradient_state._set_sync_gradients(number == len(parts))
-            loss = loss + trainer.training_step(model, part, items)
+            with _counting_by_leaf(trainer, part, batch["tokens"][number - 1] if "tokens" in batch else None):
+                loss = loss + trainer.training_step(model, part, items)
     trainer.current_gradient_accumulation_steps = None
     gradients = [each.grad for each in model.parameters() if each.grad is not None]
     norm = torch.nn.utils.get_total_norm(gradients)
@@ -175,9 +188,22 @@ def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: An
     optimizer.step()
     model.zero_grad()
     state.global_step += 1
-    epochs, steps = divmod(state.global_step, batches.steps_an_epoch)
-    state.epoch = epochs + steps * batches.accumulated / batches.batches_an_epoch
+    state.epoch = batches.epoch_after(state.global_step, batch)
     return _logged(trainer) | {"loss": loss, "grad_norm": norm, "learning_rate": optimizer.param_groups[0]["lr"]}
+
+
+def _counting_by_leaf(trainer: Any, part: Any, count: Any) -> contextlib.AbstractContextManager[object]:
+    """TRL counts packed tokens by their shape, which would rule out padding. It gets the same `count` from a leaf."""
+    if not isinstance(count, TracedTensor):
+        return contextlib.nullcontext()
+    gather, tokens = trainer.accelerator.gather_for_metrics, part["position_ids"].numel()
+
+    def gathered(given: Any, *args: Any, **kwargs: Any) -> Any:
+        contents = contents_of(given) if isinstance(given, TracedTensor) and not given.ndim else None
+        is_count = contents and contents.value.is_known and not given.requires_grad and given.item() == tokens
+        return gather(count.to(given.dtype) if is_count else given, *args, **kwargs)
+
+    return mock.patch.dict(vars(trainer.accelerator), gather_for_metrics=gathered)
 
 
 def _in_one_chunk() -> contextlib.AbstractContextManager[object]:

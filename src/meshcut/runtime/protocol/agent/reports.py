@@ -39,6 +39,8 @@ def has_news(last: m.Status, status: m.Status, progress: MachineProgress | None)
     if has_batches and progress and progress.are_batches_awaited:
         return True
     if progress and not progress.fault:  # The status that reports a step also has its slots.
+        if not set(status.slot_offer.copies) <= set(last.slot_offer.copies):
+            return True
         status = msgspec.structs.replace(status, slot_offer=last.slot_offer)
     if progress and progress.is_whole_mesh:  # It needs no grant for a call.
         status = msgspec.structs.replace(status, call=last.call)

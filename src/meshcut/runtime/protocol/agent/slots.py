@@ -12,9 +12,11 @@ from dataclasses import dataclass, field
 from meshcut.commits import Save
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.agent.guard import Guard
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 
-SLOTS = 2
+IDLE_CORES, IDLE_BESIDE_COPIES = 1.5, 0.5
+"""Copies take no processor time from the workers if this many cores have been idle, without them or with them."""
 
 
 @dataclass
@@ -40,22 +42,46 @@ class MachineSlots:
 
     def __init__(self, effects: list[s.Effect]) -> None:
         self._effects = effects
+        self.guard = Guard(effects)
         self._kept: m.Kept | None = None
+        self._older: m.Kept | None = None
+        self._copy_cost: s.CopyCost | None = None
+        self._idle_cores: deque[float] = deque([0.0], maxlen=20)
         self._labels: dict[Save, _Label] = {}
         self._ranks: tuple[int, ...] = ()
         self._owners: dict[int, _Owner] = {}
         self._fill_s: deque[float] = deque(maxlen=3)
         """The last few times that filling took. It is empty if the machine has no slots."""
 
-    def reset(self, expected_fill_s: float | None) -> None:
+    def reset(self, expected_fill_s: float | None, copy_cost: s.CopyCost | None) -> None:
         """Takes another program. Without an estimate, that has no slots on this machine."""
         self.forget()
         self._fill_s.clear()
         self._fill_s.extend(() if expected_fill_s is None else [expected_fill_s])
+        self._copy_cost = None if expected_fill_s is None else copy_cost
+        self._estimate_copies()
+
+    def probed(self, idle_cores: float) -> None:
+        """Takes a measurement of the machine's load."""
+        self._idle_cores.append(idle_cores)
+        self._estimate_copies()
+
+    def _estimate_copies(self) -> None:
+        cost, needed_cores = self._copy_cost, IDLE_BESIDE_COPIES if self.guard.is_in_use else IDLE_CORES
+        is_idle = statistics.fmean(self._idle_cores) >= needed_cores
+        self.guard.cost_s = None if cost is None else cost.link_s + (0.0 if is_idle else cost.cpu_s)
 
     def forget(self) -> None:
         """Gives up all that the slots hold."""
-        self._kept, self._labels = None, {}
+        self._kept, self._older, self._labels = None, None, {}
+        self.guard.forget()
+
+    def find(self, copy: m.SlotCopy) -> tuple[m.Slot, ...]:
+        """Returns where this machine has some ranks' slots of a step, or nothing if it lacks any."""
+        filled = self._labels[copy.save].filled if copy.save in self._labels else {}
+        return (
+            tuple(map(filled.__getitem__, copy.ranks)) if filled.keys() == {*copy.ranks} else self.guard.slots_of(copy)
+        )
 
     def add_file(self, child: int, file: str) -> None:
         """Notes the file that a new worker will fill."""
@@ -85,11 +111,18 @@ class MachineSlots:
         if not self._fill_s:
             return m.SlotOffer()
         whole = tuple(save for save, label in self._labels.items() if len(label.filled) == len(self._ranks))
-        known, kept = self._kept.save if self._kept else None, None if is_running else self._kept
-        return m.SlotOffer(statistics.median_low(self._fill_s), self._ranks, whole, known, kept)
+        known, records = (
+            self._kept.save if self._kept else None,
+            (None, None) if is_running else (self._kept, self._older),
+        )
+        fill_s, guard = statistics.median_low(self._fill_s), self.guard
+        return m.SlotOffer(fill_s, self._ranks, whole, known, *records, guard.cost_s, guard.address, guard.copies)
 
     def follow(self, assignment: m.Assignment) -> None:
         """Takes the leader's word on which step is kept. A later leader that knows of none has no use for any."""
+        self._older = next(
+            (one for one in (self._kept, self._older) if one and one.save == assignment.older_save), None
+        )
         if assignment.kept or (self._kept and self._kept.save != assignment.kept_save):
             self._kept = assignment.kept
         if assignment.kept_save is None:
@@ -102,19 +135,19 @@ class MachineSlots:
         self._ranks = progress.ranks
         if save is None:
             return {}
-        filled = self._labels[save].filled if self._labels else {}
-        return filled if filled.keys() == set(progress.ranks) else None
+        copy = m.SlotCopy.of(save, progress.ranks)
+        return dict(zip(copy.ranks, self.find(copy), strict=False)) or None
 
     def allot(self, progress: MachineProgress) -> tuple[tuple[int, int], ...]:
         """Frees the slots of steps that the leader has passed over, and returns the `Lease.keeps`."""
         if not (self._labels or progress.grant.keeps):
             return ()
         wanted = [Save(progress.generation, step) for step in progress.grant.keeps]
-        needed = {*wanted, self._kept.save if self._kept else None}
+        needed = {*wanted, *(one.save for one in (self._kept, self._older) if one)}
         self._labels = {save: label for save, label in self._labels.items() if save in needed}
         # Until a rescue is committed, a paused worker's file takes the memory that its successor's would.
         if self._fill_s and not progress.is_rescuing:
-            free = sorted(set(range(SLOTS)) - {label.index for label in self._labels.values()})
+            free = sorted(set(range(m.SLOTS)) - {label.index for label in self._labels.values()})
             waiting = [save for save in wanted if save not in self._labels and save.step > progress.finished]
             self._labels |= {save: _Label(index) for save, index in zip(waiting, free, strict=False)}
         return tuple((save.step, self._labels[save].index) for save in wanted if save in self._labels)

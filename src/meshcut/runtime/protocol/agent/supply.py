@@ -10,7 +10,7 @@ from meshcut.runtime.protocol.agent.slots import MachineSlots
 from meshcut.runtime.protocol.agent.uplink import Uplink
 from meshcut.runtime.protocol.messages import Cause, Fault
 
-HAND_OVER_S = 2.0
+REASSIGNING_S = 2.0
 """Past the stall limit, the leader has this long to bring in a spare before a stuck batch loader is restarted."""
 
 
@@ -92,7 +92,7 @@ class Supply:
 
     def replace_stuck_loader(self, now: float, progress: MachineProgress, stall_limit_s: float) -> None:
         """Tries a new process, which often helps. The limit doubles, so a batch that is only slow gets done."""
-        limit_s = stall_limit_s * (2 ** (progress.loader_restarts + 1) - 1) + HAND_OVER_S
+        limit_s = stall_limit_s * (2 ** (progress.loader_restarts + 1) - 1) + REASSIGNING_S
         if (progress.awaits_batch or progress.sets.is_awaited) and now - progress.moved_at > limit_s:
             progress.loader_restarts += 1
             self.restart_loader(now, progress)

@@ -40,7 +40,8 @@ class Uplink:
 
     def awaits_successor(self, now: float, finished: int) -> bool:
         """Returns whether the leader has only just been lost, with steps that its successor may have to commit."""
-        may_be_needed = self.assignment is None or max(self.assignment.reported, finished) > self.committed
+        last = self.assignment
+        may_be_needed = last is None or max(last.reported, last.granted, finished) > self.committed
         return may_be_needed and now - self.lost_at < self._timing.successor_s
 
     def reached(self, coordinator: int) -> None:
@@ -91,9 +92,22 @@ class Uplink:
         is_due = self.leader in listeners
         if self.assignment.is_crowded and not is_urgent:
             is_due = now - self._leaders_status.sent_at >= self._timing.heartbeat_s
-        if is_due or reports.has_news(self._leaders_status, status, progress):
+        if is_due or (self._is_awaited(progress) and reports.has_news(self._leaders_status, status, progress)):
             return sorted(listeners | {self.leader})
         return sorted(listeners - {self.leader})
+
+    def _is_awaited(self, progress: MachineProgress | None) -> bool:
+        """Returns whether the leader has a use for news now. Otherwise a crowded one gets it with the next status.
+
+        It has none while it writes the next generation into the log, or until the machine has that one's first batch.
+        """
+        if not (progress and progress.is_crowded and self.assignment):
+            return True
+        if self.assignment.generation != progress.generation:
+            return True
+        if progress.fault:
+            return self.assignment.grant is not None
+        return not (progress.awaits_batch and progress.finished == progress.start.step and not progress.saves)
 
     def send(self, now: float, status: m.Status, listeners: list[int], running: MachineProgress | None) -> None:
         """Numbers a status and sends it. The leader also gets the metrics that are too large for it."""

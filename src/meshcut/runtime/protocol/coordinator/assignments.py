@@ -8,7 +8,8 @@ from meshcut.runtime.protocol.coordinator.departures import Departures
 from meshcut.runtime.protocol.coordinator.failures import Failures
 from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.leases import lease_lengths
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.member import Member
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.storage_stalls import StorageStalls
 from meshcut.runtime.protocol.coordinator.training import Training
 
@@ -63,17 +64,18 @@ class Assignments:
         common = self._common_assignment() if lead.generation else None
         self._keeping.is_news &= not members  # One machine's record is enough for a successor.
         leases_s = lease_lengths(lead.now, lead.config, lead.running, self._membership, members)
+        fetches = self._keeping.orders(lead) if common and members else {}
         for member, lease_s in zip(members, leases_s, strict=True):
             member.answered_up_to = member.status.sent_at
             idle = m.StopRun(member.status.generation) if lead.passes_stop_on else m.StandingBy()
-            answer = self._assignment_for(member, lease_s, common) if common else idle
+            answer = self._assignment_for(member, lease_s, common, fetches.get(member)) if common else idle
             self._effects.append(s.ToAgent(member.status.agent, answer))
 
-    def may_audit(self, member: Member) -> bool:
+    def may_recheck(self, member: Member) -> bool:
         """Returns whether a machine may make earlier batches again. That must not put off a generation's first step."""
         lead = self._lead
-        state, request = lead.running, lead.config.audit
-        if not lead.auditing.is_running or member.status.program != lead.config.program or member.status.leaving:
+        state, request = lead.running, lead.config.recheck
+        if not lead.rechecking.is_running or member.status.program != lead.config.program or member.status.leaving:
             return False
         has_stepped = state is not None and state.window.finished > state.start.step
         is_welcome = has_stepped and bool(member.ranks) and not (request and request.waits_for_training)
@@ -98,6 +100,7 @@ class Assignments:
             is_stopping=lead.is_stopping,
             reported=lead.reported,
             kept_save=self._keeping.kept.save if self._keeping.kept else None,
+            older_save=self._keeping.older.save if self._keeping.older else None,
             stall_limit_s=self._stragglers.limit_s,
             needs_help=self._stragglers.lacks_spare or self._failures.keep_coming,
             stepped_in=self._membership.stepped_in,
@@ -105,20 +108,27 @@ class Assignments:
             is_crowded=self.is_crowded,
         )
 
-    def _assignment_for(self, member: Member, lease_s: float, common: m.Assignment) -> m.Assignment:
+    def _assignment_for(
+        self, member: Member, lease_s: float, common: m.Assignment, fetch: m.FetchCopy | None
+    ) -> m.Assignment:
         lead = self._lead
         running, status = lead.running if member.ranks else None, member.status
+        has_standby = lead.config.num_coordinators > 1
         self._serial += 1
         assignment = msgspec.structs.replace(
             common,
             serial=self._serial,
             lease_until=status.sent_at + lease_s,
             ranks=member.ranks,
+            likely_ranks=member.likely_ranks,
+            granted=common.grant.run_until if common.grant and has_standby and not member.ranks else 0,
             checked_ranks=running.checked_ranks(member.ranks) if running else (),
             grant=common.grant if running else None,
             start=running.start if running and status.joined < lead.generation else None,
             kept=self._keeping.kept if status.slot_offer.known != common.kept_save else None,
-            audit=lead.auditing.order_for(lead.now, status.agent, self.may_audit(member)),
+            has_partner=member in self._keeping.partners.wards,
+            fetch=fetch,
+            recheck=lead.rechecking.order_for(lead.now, status.agent, self.may_recheck(member)),
         )
         return self._with_leave(assignment, member) if status.leaving else assignment
 

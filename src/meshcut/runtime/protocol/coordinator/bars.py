@@ -9,7 +9,8 @@ from meshcut.commits.records import Bar
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.member import Member
+from meshcut.runtime.protocol.coordinator.membership import Membership
 
 MOST_COMMITS_NAMED = 8
 

@@ -5,10 +5,10 @@ import msgspec
 from meshcut.commits import Commit, Save
 from meshcut.commits.records import Bar
 from meshcut.data.cursor import Cursors
-from meshcut.runtime.protocol.audit import AuditRequest
 from meshcut.runtime.protocol.messages import STALL_LIMIT_S, Timing
 from meshcut.runtime.protocol.plans import SHRINK_AFTER_S, Plan
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.protocol.recheck import RecheckRequest
 
 
 class ExpectedLinks(msgspec.Struct, frozen=True):
@@ -70,7 +70,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     disabled_features: tuple[str, ...] = ()
     other_steps: dict[str, str] = {}
     """What still holds of that commit's `DataRecord.steps`."""
-    audit: AuditRequest | None = None
+    recheck: RecheckRequest | None = None
     parent: Commit | None = None
     copies_parent: bool = False
     """The other run's commit at which this one begins until it has its own, and whether it first commits that state."""

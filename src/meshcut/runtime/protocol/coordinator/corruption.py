@@ -24,7 +24,8 @@ from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, Tell
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.member import Member
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.verdicts import Verdict
 from meshcut.runtime.protocol.messages import Cause, Fault, SaveReport, StepMetrics
 from meshcut.runtime.protocol.repeats import Checks

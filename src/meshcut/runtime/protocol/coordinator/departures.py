@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from meshcut.commits import Machine, Placement
 from meshcut.runtime.protocol.coordinator.domains import choose_partners
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.member import Member
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.events import RecordHeirs
 from meshcut.runtime.protocol.messages import Heirs
 

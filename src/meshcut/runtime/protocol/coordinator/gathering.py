@@ -82,7 +82,7 @@ class Gathering:
             return
         if lead.config.copies and self._membership.may_hold_stale_duplicate(lead.config.timing.silence_s):
             return
-        if may_begin:
+        if may_begin and not self._training.keeping.awaits_copies(lead):
             yield self._place()
 
     def begin(self, placed: s.Placed) -> GenerationState | None:

@@ -11,7 +11,8 @@ Only spares that have loaded the program take over, and only if they can replace
 starts at once, so ranks never go back and forth between machines that all need long to load.
 """
 
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership, have_room
+from meshcut.runtime.protocol.coordinator.member import Member, have_room
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.events import Effect, Record
 
 ROUTINE_S = 15.0
@@ -55,6 +56,6 @@ class Latecomers:
             self._effects.append(Record("slow", {"host": member.status.machine, "reason": reason}))
         # One that was left out for a fault stays behind the other spares, and still comes before the late machines.
         unblamed = [one for one in spares if not self._membership.was_left_out(one)]
-        self._membership.hand_over(late, unblamed, committed - 1)
+        self._membership.reassign(late, unblamed, committed - 1)
         self._late_since = {}
         return True

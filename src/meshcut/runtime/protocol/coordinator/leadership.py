@@ -4,10 +4,10 @@ import enum
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from meshcut.runtime.protocol.coordinator.auditing import Auditing
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.coordinator.rechecking import Rechecking
 from meshcut.runtime.protocol.messages import Fault
 
 
@@ -40,7 +40,7 @@ class Leadership:
     """The time of the event that is being handled."""
     config: CoordinatorConfig
     commits: Commits
-    auditing: Auditing
+    rechecking: Rechecking
     phase: Phase = Phase.STANDBY
     generation: int = 0
     """The generation that this coordinator began last, or 0 while it does not lead."""

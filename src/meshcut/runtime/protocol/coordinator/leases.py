@@ -4,7 +4,8 @@ import heapq
 
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.member import Member
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.messages import Cause, Fault
 
 

@@ -3,6 +3,7 @@
 A drain, a leader's hand-over, a move and a larger mesh all wait for the same two things:
 
 - The commit has every step that has been reported. During the silent replay of bad_steps.py, those lie ahead.
+  A drain waits for them only up to a limit.
 - It has been seen whole since they asked, and has reserves if it uses a base (see confirming.py). Otherwise a base that
   was lost before the new workers had read it would take all commits at once.
 
@@ -39,6 +40,11 @@ class PlannedEnds:
     def __contains__(self, party: Party | str) -> bool:
         return party in self._steps
 
+    @property
+    def owes_steps(self) -> bool:
+        """Whether a step that an earlier generation has reported has yet to be run again."""
+        return self._window.finished < self._reported
+
     def replay_until(self, reported: int) -> None:
         """Has a stop and every party wait for a step that an earlier generation has reported."""
         if (step := min(reported, self._window.last_step)) > self._window.finished:
@@ -47,8 +53,11 @@ class PlannedEnds:
             self._window.save_at(step)
 
     def ask(self, party: Party | str) -> None:
-        """Asks for the commit after which a party may end the generation."""
-        self._steps[party] = max(self._window.save_soon(), self._reported)
+        """Asks for the commit after which a party may end the generation.
+
+        An agent asks only once stopping.py has held it for undone steps as long as a drain may be held.
+        """
+        self._steps[party] = max(self._window.save_soon(), self._reported if isinstance(party, Party) else 0)
         self._confirming.doubt()
 
     def stop(self) -> None:
@@ -106,7 +115,7 @@ class PlannedEnds:
             return False
         if self._lacks_batch_since is None:
             self._lacks_batch_since = now
-        patience_s = config.stall_limit_s if window.finished < self._reported else config.timing.slow_s
+        patience_s = config.stall_limit_s if self.owes_steps else config.timing.slow_s
         if is_due := now - self._lacks_batch_since >= patience_s:
             self.settle_for_granted()
         return is_due

@@ -19,7 +19,8 @@ from meshcut.commits import Placement
 from meshcut.commits.course import Course, Resize
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.config import CoordinatorConfig
-from meshcut.runtime.protocol.coordinator.membership import RECENT_S, Member, Membership
+from meshcut.runtime.protocol.coordinator.member import Member
+from meshcut.runtime.protocol.coordinator.membership import RECENT_S, Membership
 from meshcut.runtime.protocol.plans import Plan, worst
 
 AS_FAST = 1.02

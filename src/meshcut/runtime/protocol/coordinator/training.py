@@ -16,7 +16,8 @@ from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End,
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.keeping import Keeping
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
-from meshcut.runtime.protocol.coordinator.membership import Member, Membership
+from meshcut.runtime.protocol.coordinator.member import Member
+from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.pacing import BucketInterval, CheckpointInterval, StepWindow
 from meshcut.runtime.protocol.coordinator.planned_ends import Party, PlannedEnds
 from meshcut.runtime.protocol.coordinator.resizing import Resizing
@@ -135,7 +136,7 @@ class Training:
             if not (state.bad_step or (config.stops_on_nan and state.unlogged_nans)):
                 state.reported = done.step
             # A NaN has to be in the log before any later commit, which protects the one before it.
-            self.keeping.take(config.program, state, done.step, is_sound=not (state.bad_step or state.unlogged_nans))
+            self.keeping.take(now, config, state, done.step, is_sound=not (state.bad_step or state.unlogged_nans))
 
     def _take_step(
         self, now: float, config: CoordinatorConfig, state: GenerationState, done: m.StepMetrics, is_repeated: bool
@@ -177,7 +178,7 @@ class Training:
     ) -> Iterator[Decision]:
         """Commits the oldest complete save, and grants more steps."""
         window, commits = state.window, self._commits
-        yield from self._grant_set_batches(state, is_stopping)
+        yield from self._grant_set_batches(now, config, state, is_stopping)
         if state.sets.dispute:
             yield Abort(Fault(Cause.ERROR, state.sets.dispute, None, window.finished + 1))
             return
@@ -215,6 +216,7 @@ class Training:
         yield from self._grow(state)
         if state.ends.is_reached or state.bad_step or (config.stops_on_nan and state.unlogged_nans):
             return
+        self.keeping.review(now, window.finished)
         window.note_healing(now, bool(config.copies) and not is_healed)
         had_skipped_save = window.has_skipped_save
         if window.extend(now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
@@ -229,7 +231,7 @@ class Training:
         """Reports machines that are stuck, and replaces one that has reached the stall limit."""
         self.stragglers.watch(now, self._commits.step or 0)
         if is_running and (member := self.stragglers.machine_to_replace(self._commits.step or 0)):
-            yield self._hand_over(member, str(member.status.slowdown))
+            yield self._reassign(member, str(member.status.slowdown))
         elif is_running and self.stragglers.lacks_spare and self.resizing.would_shrink:
             stuck = next(member for member in self._membership.working if member.is_stuck)
             reason = f"the run goes on without {stuck.status.machine}: {stuck.status.slowdown}"
@@ -256,10 +258,13 @@ class Training:
             suspect = min(members[dispute.agent].ranks) if dispute.agent else None
             yield Abort(Fault(Cause.ERROR, dispute.reason, suspect, dispute.step))
 
-    def _grant_set_batches(self, state: GenerationState, is_stopping: bool) -> Iterator[Decision]:
+    def _grant_set_batches(
+        self, now: float, config: CoordinatorConfig, state: GenerationState, is_stopping: bool
+    ) -> Iterator[Decision]:
+        step, patience_s = state.window.finished + 1, config.stall_limit_s if state.ends.owes_steps else 0.0
         if state.sets.extend(lambda agent: self._membership.members[agent].status.machine):
             yield Tell.WORKING
-        elif (is_stopping or state.ends.has_leavers) and state.sets.give_up_if_stuck(step := state.window.finished + 1):
+        elif (is_stopping or state.ends.has_leavers) and state.sets.give_up_if_stuck(step, now, patience_s):
             reason = f"step {step} is left for later, because the next batch of its evaluation has not come"
             self._record("waiting", reason=reason)
             if state.window.abandoned == step - 1:  # Its files are being deleted, so only a replay can save it.
@@ -333,7 +338,7 @@ class Training:
         if (is_awaited or state.window.is_wanted(report.step)) and state.window.may_try_again:
             state.window.save_soon()
         elif may_move and (member := self.stragglers.machine_to_leave_out(failed, self._commits.step or 0)):
-            yield self._hand_over(member, f"every save has failed, last with: {report.error}")
+            yield self._reassign(member, f"every save has failed, last with: {report.error}")
         elif report.step < state.window.last_step:
             if report.step < state.window.run_until:
                 self._commits.discard_failed_save(state)
@@ -347,11 +352,11 @@ class Training:
             unsaved = (rank for rank in config.rank_order if rank not in report.checksums)
             yield Abort(Fault(Cause.STORAGE, report.error, next(unsaved, min(failed[0].ranks) if may_move else None)))
 
-    def _hand_over(self, member: Member, reason: str) -> Abort:
+    def _reassign(self, member: Member, reason: str) -> Abort:
         """Moves a machine's ranks to spares. Work goes on from the latest commit."""
         fault = Fault(Cause.STRAGGLER, f"a spare takes over from {member.status.machine}: {reason}", min(member.ranks))
         committed = self._commits.step or 0
-        self._membership.hand_over([member], self._membership.spares_for([member], committed), committed)
+        self._membership.reassign([member], self._membership.spares_for([member], committed), committed)
         return Abort(fault)
 
     def _record(self, event: str, **fields: object) -> None:

@@ -8,7 +8,6 @@ import msgspec
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.coordinator.assignments import Assignments
-from meshcut.runtime.protocol.coordinator.auditing import Auditing
 from meshcut.runtime.protocol.coordinator.election import LeaderElection
 from meshcut.runtime.protocol.coordinator.ending import Ending
 from meshcut.runtime.protocol.coordinator.failures import Failures
@@ -17,6 +16,7 @@ from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.log_watch import LogWatch
 from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.rechecking import Rechecking
 from meshcut.runtime.protocol.coordinator.stopping import Stopping
 from meshcut.runtime.protocol.coordinator.training import Training
 from meshcut.runtime.protocol.messages import Fault
@@ -80,16 +80,16 @@ class Transitions:
             self._log_queue.ask(s.BeginGeneration(fault.reason, takeover=False))
 
     def finish(self, error: str | None, unverified: str | None = None) -> None:
-        """Ends the run, on every machine. One that would end well goes on until its audit has passed."""
+        """Ends the run, on every machine. One that would end well goes on until its recheck has passed."""
         lead = self._lead
         error, log = "\n".join(filter(None, (self._failures.overrun, error))) or None, lead.commits.log
-        owes_audit = not (error or lead.auditing.is_over or lead.commits.is_going_back)
-        if owes_audit and not lead.is_stopping and not lead.auditing.lacks_machines:
+        owes_recheck = not (error or lead.rechecking.is_over or lead.commits.is_going_back)
+        if owes_recheck and not lead.is_stopping and not lead.rechecking.lacks_machines:
             return
         bounds = self._training.resizing.bounds
         outcome = msgspec.structs.replace(lead.commits.conclude(error, unverified), bounds=bounds)
-        if owes_audit:
-            outcome = msgspec.structs.replace(outcome, unaudited="stopped" if lead.is_stopping else "no machines")
+        if owes_recheck:
+            outcome = msgspec.structs.replace(outcome, unchecked="stopped" if lead.is_stopping else "no machines")
         if not (error or lead.commits.is_going_back):
             outcome = msgspec.structs.replace(outcome, unsaved=self._stopping.unsaved)
         finish = m.Finish(lead.config.program, outcome, log.retained if log else None, lead.generation)
@@ -126,7 +126,7 @@ class Transitions:
         replaced_generation = 0 if rival_generation is None else lead.generation
         self._election.give_way(lead.now, rival_generation or 0, replaced_generation, log_length)
         self._log_queue.give_up()
-        lead.auditing = Auditing(lead.config.audit, self._log_queue, self._effects)
+        lead.rechecking = Rechecking(lead.config.recheck, self._log_queue, self._effects)
         lead.phase, lead.generation, lead.state = Phase.STANDBY, 0, None
         lead.commits.leave_to_successor()
         self._training.keeping.forget()

@@ -4,7 +4,6 @@ A service in `runtime.services` makes the events from what it observes, and carr
 not the lines of events.jsonl, which a state machine asks for with the effect `Record`.
 """
 
-# ruff: noqa: F401
 from meshcut.runtime.protocol.events.agent import (
     ChildExited,
     ChildSaid,
@@ -13,9 +12,13 @@ from meshcut.runtime.protocol.events.agent import (
     CoordinatorLost,
     CoordinatorReached,
     CoordinatorSaid,
+    CopyCost,
+    CopyFetched,
     Discard,
     FetchAdditionFor,
     FetchProgram,
+    FetchSlots,
+    FreeCopies,
     FreeSlots,
     HandedOver,
     HandOver,
@@ -32,6 +35,8 @@ from meshcut.runtime.protocol.events.agent import (
     Replicate,
     Replicated,
     Role,
+    ServeSlots,
+    SlotsServed,
     Spawn,
     ToChild,
     ToCoordinator,
@@ -39,10 +44,9 @@ from meshcut.runtime.protocol.events.agent import (
 from meshcut.runtime.protocol.events.common import Effect, Event, Record, Stop, Tick
 from meshcut.runtime.protocol.events.coordinator import (
     AgentLost,
-    AuditRecorded,
     BarsRecorded,
-    BeginAudit,
     BeginGeneration,
+    BeginRecheck,
     CheckLog,
     Committed,
     Conclude,
@@ -59,13 +63,14 @@ from meshcut.runtime.protocol.events.coordinator import (
     MakeRoom,
     NanRecorded,
     Placed,
-    RecordAudit,
+    RecheckRecorded,
     RecordBars,
     RecordEnd,
     RecordHeartbeat,
     RecordHeirs,
     RecordNan,
     RecordPlacement,
+    RecordRecheck,
     RollBack,
     RolledBack,
     RoomMade,

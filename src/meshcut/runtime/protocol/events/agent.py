@@ -1,6 +1,7 @@
 """The agent's events and effects. Coordinators are numbered as in its list of addresses, and children by the agent."""
 
 import enum
+from typing import NamedTuple
 
 from meshcut.commits import Checkpoint, Placement, Retained, Save
 from meshcut.rpc import Address
@@ -8,10 +9,13 @@ from meshcut.runtime.protocol.events.common import Effect, Event
 from meshcut.runtime.protocol.messages import (
     STEP_DEADLINE_S,
     Fault,
+    FetchCopy,
     Finish,
     FromChild,
     FromCoordinator,
     Message,
+    Slot,
+    SlotCopy,
     WantsAddition,
 )
 
@@ -44,6 +48,14 @@ class CoordinatorLost(Event, frozen=True):
     coordinator: int
 
 
+class CopyCost(NamedTuple):
+    """Estimates of what it takes from a machine to send one copy of its slots, and to receive another."""
+
+    link_s: float
+    cpu_s: float
+    """This does not count while the machine has idle cores."""
+
+
 class ProgramFetched(Event, frozen=True):
     """The program is on this machine, ready for children to load. The fields are what the agent needs from it."""
 
@@ -56,6 +68,8 @@ class ProgramFetched(Event, frozen=True):
     has_caller: bool = False
     fill_s: float | None = None
     """An estimate of how long a worker takes to fill a slot, or None if this machine is to have no slots."""
+    copy_cost: CopyCost | None = None
+    """It is None if this machine is to hold no copies of another's slots."""
 
 
 class ChildStarted(Event, frozen=True):
@@ -100,6 +114,21 @@ class MachineProbed(Event, frozen=True):
     """The age of the agent's own oldest unfinished disk call. It writes other machines' copies."""
     stolen_s: float = 0.0
     """The time for which a hypervisor has withheld the average core since the last measurement."""
+    idle_cores: float = 0.0
+    """How many of its cores have been idle since then, on average."""
+
+
+class SlotsServed(Event, frozen=True):
+    """The answer to ServeSlots."""
+
+    address: Address
+
+
+class CopyFetched(Event, frozen=True):
+    """The answer to FetchSlots. It has the slot of each rank, or none if the transfer has failed."""
+
+    copy: SlotCopy
+    slots: tuple[Slot, ...]
 
 
 class Replicated(Event, frozen=True):
@@ -206,6 +235,21 @@ class FreeSlots(Effect, frozen=True):
     """Free a file of slots."""
 
     file: str
+
+
+class ServeSlots(Effect, frozen=True):
+    """Let other agents fetch this machine's slots and copies from now on."""
+
+
+class FetchSlots(Effect, frozen=True):
+    """Fetch a copy into the place with this index. The answer is CopyFetched, and nothing is written after it."""
+
+    order: FetchCopy
+    index: int
+
+
+class FreeCopies(Effect, frozen=True):
+    """Free the memory of both places."""
 
 
 class Replicate(Effect, frozen=True):

@@ -4,9 +4,8 @@ import msgspec
 
 from meshcut.commits import Checkpoint, Commit, LogExtent, Nan, Placement, Retained, Save
 from meshcut.commits.course import Course, Resize
-from meshcut.commits.records import Audit, Bar, NanCounts
+from meshcut.commits.records import Bar, NanCounts, Recheck
 from meshcut.job.hashes import DataRecord
-from meshcut.runtime.protocol.audit import AuditRequest, AuditTask
 from meshcut.runtime.protocol.events.common import Effect, Event
 from meshcut.runtime.protocol.messages import (
     FromCoordinator,
@@ -15,6 +14,7 @@ from meshcut.runtime.protocol.messages import (
 )
 from meshcut.runtime.protocol.plans import Plan
 from meshcut.runtime.protocol.policy import Policy
+from meshcut.runtime.protocol.recheck import RecheckRequest, RecheckTask
 
 
 class AgentLost(Event, frozen=True):
@@ -81,13 +81,13 @@ class HeirsRecorded(Event, frozen=True):
     heirs: Heirs
 
 
-class AuditRecorded(Event, frozen=True):
-    """The log has answered BeginAudit or RecordAudit."""
+class RecheckRecorded(Event, frozen=True):
+    """The log has answered BeginRecheck or RecordRecheck."""
 
     log: LogState
     is_open: bool
-    task: AuditTask | None = None
-    """The answer to BeginAudit, if there is an audit to run."""
+    task: RecheckTask | None = None
+    """The answer to BeginRecheck, if there is a recheck to run."""
 
 
 class NanRecorded(Event, frozen=True):
@@ -226,16 +226,16 @@ class WriteCommit(Effect, frozen=True):
     bases: tuple[Commit, ...] = ()
 
 
-class BeginAudit(Effect, frozen=True):
-    """Find out which audit a new leader is to run, and record it in the log, which holds the resumed commit."""
+class BeginRecheck(Effect, frozen=True):
+    """Find out which recheck a new leader is to run, and record it in the log, which holds the resumed commit."""
 
-    request: AuditRequest
+    request: RecheckRequest
 
 
-class RecordAudit(Effect, frozen=True):
-    """Record an audit's progress in the log. One that holds no commit has passed."""
+class RecordRecheck(Effect, frozen=True):
+    """Record a recheck's progress in the log. One that holds no commit has passed."""
 
-    audit: Audit
+    recheck: Recheck
 
 
 class RecordNan(Effect, frozen=True):
@@ -286,8 +286,8 @@ LogRequest = (
     | RollBack
     | CheckLog
     | RecordHeartbeat
-    | BeginAudit
-    | RecordAudit
+    | BeginRecheck
+    | RecordRecheck
     | RecordEnd
 )
 LogAnswer = (
@@ -300,7 +300,7 @@ LogAnswer = (
     | RoomMade
     | RolledBack
     | LogChecked
-    | AuditRecorded
+    | RecheckRecorded
     | Fenced
     | ShardMissing
     | RunEnded

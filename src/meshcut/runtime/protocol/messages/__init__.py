@@ -1,6 +1,5 @@
 """The messages that the coordinators, agents, workers and batch loaders exchange, and the protocol's timeouts."""
 
-# ruff: noqa: F401
 from meshcut.runtime.protocol.messages.between_machines import (
     Assignment,
     Finish,
@@ -27,7 +26,7 @@ from meshcut.runtime.protocol.messages.common import (
 )
 from meshcut.runtime.protocol.messages.delays import Cost, Costs, Slowdown, Stall
 from meshcut.runtime.protocol.messages.faults import Cause, Fault, root_cause
-from meshcut.runtime.protocol.messages.slots import Kept, Slot, SlotOffer
+from meshcut.runtime.protocol.messages.slots import SLOTS, FetchCopy, Kept, Slot, SlotCopy, SlotOffer
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S, STEP_DEADLINE_S, Timing
 from meshcut.runtime.protocol.messages.within_machine import (
     Abort,
@@ -35,6 +34,7 @@ from meshcut.runtime.protocol.messages.within_machine import (
     BatchesReady,
     CannotLoad,
     Confirmed,
+    Expect,
     Failed,
     FromChild,
     HasState,

@@ -20,7 +20,7 @@ from meshcut.runtime.protocol.messages.common import (
 )
 from meshcut.runtime.protocol.messages.delays import Costs, Slowdown, Stall
 from meshcut.runtime.protocol.messages.faults import Fault
-from meshcut.runtime.protocol.messages.slots import Kept, SlotOffer
+from meshcut.runtime.protocol.messages.slots import FetchCopy, Kept, SlotOffer
 from meshcut.runtime.protocol.messages.timing import STALL_LIMIT_S
 from meshcut.runtime.protocol.repeats import Checks, Repeats
 from meshcut.runtime.protocol.set_batches import SetGrant, SetOffer
@@ -38,8 +38,8 @@ class Outcome(msgspec.Struct, frozen=True):
     """What the user should know although it is no error."""
     unverified: str | None = None
     """Why the agents have not verified the commit with which a command that had nothing to do is to end."""
-    unaudited: Literal["stopped", "no machines"] | None = None
-    """Why the run has ended without an error although its audit has not passed."""
+    unchecked: Literal["stopped", "no machines"] | None = msgspec.field(default=None, name="unaudited")
+    """Why the run has ended without an error although its recheck has not passed."""
     unsaved: int | None = None
     """The furthest step that was reported, if a stop or a hand-over has ended without a commit of it."""
     bounds: dict[str, int] = {}
@@ -182,10 +182,10 @@ class Heirs(msgspec.Struct, frozen=True):
 
 
 class MadeAgain(Message, frozen=True):
-    """An auditor's answer to MakeAgain, which its agent passes on to the leader."""
+    """A rechecker's answer to MakeAgain, which its agent passes on to the leader."""
 
     agent: str
-    audit: int
+    recheck: int
     first: int
     last: int
     batches: tuple[int, ...]
@@ -195,10 +195,10 @@ class MadeAgain(Message, frozen=True):
 
 
 class MakeAgain(Message, frozen=True):
-    """Tells a machine's auditor to hash the batches of the steps `first` to `last`, which the run has trained on."""
+    """Tells a machine's rechecker to hash the batches of the steps `first` to `last`, which the run has trained on."""
 
-    audit: int
-    """The generation in which the audit began."""
+    recheck: int
+    """The generation in which the recheck began."""
     first: int
     last: int
     record: DataRecord
@@ -207,13 +207,13 @@ class MakeAgain(Message, frozen=True):
 
     def is_like(self, other: "MakeAgain") -> bool:
         """Returns whether one build of the job serves both orders."""
-        return (self.audit, self.record) == (other.audit, other.record)
+        return (self.recheck, self.record) == (other.recheck, other.record)
 
     def answer(
         self, agent: str, batches: tuple[int, ...] = (), seconds: float = 0.0, error: str | None = None
     ) -> MadeAgain:
         """Returns the answer to this order."""
-        return MadeAgain(agent, self.audit, self.first, self.last, batches, seconds, error)
+        return MadeAgain(agent, self.recheck, self.first, self.last, batches, seconds, error)
 
 
 class Assignment(Message, frozen=True, omit_defaults=True):
@@ -238,6 +238,10 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """The saves that must be kept. The agent may delete the others from its disk."""
     abandoned: Save | None = None
     """A save that failed, whose files can be deleted at once."""
+    likely_ranks: tuple[int, ...] = ()
+    """For a spare, the ranks of a silent machine that it will get if that one is given up."""
+    granted: int = 0
+    """For a spare, the last step that the others may run. Until that is committed, a standby's stop may need it."""
     may_leave: bool = False
     """Whether an agent that was told to stop may now leave the mesh without losing work."""
     heirs: Heirs | None = None
@@ -249,6 +253,10 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     kept_save: Save | None = None
     kept: Kept | None = None
     """The step that is kept in slots, and its record until the machine has reported having that."""
+    older_save: Save | None = None
+    """The step that was kept before, for as long as it has all its copies and the kept one has not."""
+    has_partner: bool = False
+    fetch: FetchCopy | None = None
     twin: str = ""
     """For a machine that is leaving, another that stays and uses the same directory."""
     stall_limit_s: float = STALL_LIMIT_S
@@ -262,7 +270,7 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """The last step whose batch all machines have agreed on, so that its hashes need not be repeated."""
     checked_ranks: tuple[int, ...] = ()
     """Another machine's ranks, whose rows this one is to load and hash as well."""
-    audit: MakeAgain | None = None
+    recheck: MakeAgain | None = None
     is_crowded: bool = False
     """Whether the leader has so many machines that any status is to stand in for the next heartbeat."""
 

@@ -50,6 +50,12 @@ class Lease(Message, frozen=True):
     """The steps to copy into slots, each with the index of its slot."""
 
 
+class Expect(Message, frozen=True):
+    """Tells an idle worker which rank it is likely to get, so that it can prepare while the mesh gathers."""
+
+    rank: int
+
+
 class Join(Message, frozen=True):
     """Tells an idle worker to take a rank in a new generation."""
 
@@ -266,7 +272,7 @@ class SetBatchReady(Message, frozen=True):
     cause: Cause = Cause.ERROR
 
 
-ToWorker = Load | Join | Lease | Abort | AdditionReady
+ToWorker = Load | Expect | Join | Lease | Abort | AdditionReady
 ToLoader = Load | MakeBatches | MakeSetBatches | AdditionReady
 FromChild = (
     Heartbeat
