@@ -59,6 +59,11 @@ So the mask is now required, each attention module must say that it is causal, a
 
 The cost is that a step which masks its own metric rightly is not padded either.
 
+## Padding up, proved from the recordings, was taken out too
+
+[That proof](padding.md) was sound for the shapes that it saw, but trainers could afford it only for two widths of each length, and took the rest on trust. It also added 1,000 lines to a front end that was not to grow.
+It was never released. [The patch](additions/padding.patch) puts it back, with its tests.
+
 ## What it costs
 
 A new shape is a trace, a plan and a compilation. Loaders run only a few batches ahead, so for a large model the workers wait for most of that.

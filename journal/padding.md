@@ -1,5 +1,7 @@
 # Padding is proved from the recordings
 
+This was built, and [taken out](additions.md) before any release.
+
 **The problem.** `lengths=` and trainers padded a batch if `ignores_padding` liked the model: a class of Transformers, with no hook, no patch and a listed kind of positions. Trainers also joined the parts of a step on its word. Tests broke it three times, and each fix added a case.
 
 It was wrong for an untouched library too. A small DeepSeek V3.2 that picks 8 keys passes that list. In eager PyTorch, padding 24 tokens to 64 changed its loss for 18 of 20 seeds, by up to 2%, because `topk` breaks ties differently.

@@ -20,7 +20,6 @@ import transformers as hf  # noqa: E402
 
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
-from meshcut.frontend.torch.recording import reshaping  # noqa: E402
 from meshcut.job import named_leaves  # noqa: E402
 from meshcut.metrics.combining import Totals  # noqa: E402
 from tests.torch import trainers  # noqa: E402
@@ -164,59 +163,17 @@ def test_the_short_last_part_of_a_stream_of_pairs_counts_as_much_as_the_others()
     assert_logs_alike(trainer, "loss")
 
 
-UNPADDED = {
-    "plain": partial(padded_to_the_longest, "right"),
-    "sft": partial(sft, pad_to_multiple_of=None, gradient_accumulation_steps=1),
-    "packed": partial(sft, pad_to_multiple_of=None, packing=True, rows=40, max_length=30),
-    "dpo": partial(dpo, pad_to_multiple_of=None, adapter=True),
+RAGGED = {
+    "sft": partial(sft, pad_to_multiple_of=None, gradient_accumulation_steps=1, max_steps=3),
+    "packed": partial(sft, pad_to_multiple_of=None, packing=True, rows=40, max_length=30, max_steps=2),
 }
 
 
-@pytest.mark.parametrize("name", UNPADDED)
-def test_batches_of_many_widths_are_padded_to_few_with_the_same_results(name):
-    trainer = UNPADDED[name]()
+@pytest.mark.parametrize("name", RAGGED)
+def test_batches_of_many_widths_give_the_trainers_results(name):
+    trainer = RAGGED[name]()
     assert len({each["input_ids"].shape[1] for each in trainer.get_train_dataloader()}) > 1
-    job = meshcut.torch.from_trainer({"data": 1}, trainer := UNPADDED[name]())
-    firsts, *later = (widths_of(job.batch(n)) for n in range(4))
-    assert [32] * len(firsts) in later and all(each in (firsts, [32] * len(firsts)) for each in later)
-    assert_matches(job, trainer)
-
-
-def test_the_parts_of_a_step_need_no_recording_for_each_new_mix_of_widths(monkeypatch):
-    recorded, record = [], reshaping.later_step
-    monkeypatch.setattr(reshaping, "later_step", lambda *args: recorded.append(None) or record(*args))
-    job = meshcut.torch.from_trainer({"data": 1}, sft(pad_to_multiple_of=None, rows=40, max_steps=8))
-    for number in range(8):
-        job.frontend.confirm_step(number)
-    assert len(recorded) == 3
-
-
-def widths_of(batch):
-    return [x.shape[1] for leaf, x in batch.items() if leaf.endswith("input_ids")]
-
-
-class Truncating(hf.Trainer):
-    def _prepare_inputs(self, inputs):
-        return {name: each[:, -3:] for name, each in super()._prepare_inputs(inputs).items()}
-
-
-@pytest.mark.parametrize("own", ["loss", "inputs", "layer", "attention", "library"])
-def test_code_that_would_see_padding_gets_none(own, monkeypatch):
-    kind = {"loss": Annealing, "inputs": Truncating}.get(own, hf.Trainer)
-    trainer = plain(kind=kind, gradient_accumulation_steps=1, max_steps=3)
-    trainer.data_collator.padding = True
-    if own == "library":
-        monkeypatch.setattr("transformers.loss.loss_utils.fixed_cross_entropy", lambda logits, *_, **__: logits.mean())
-    if own == "layer":
-        trainer.model.model.layers[0].mlp.forward = lambda x: x.mean(1, keepdim=True)
-    if own == "attention":
-        mixing = lambda _, query, *__, **___: ((query + query.mean(2, keepdim=True)).transpose(1, 2), None)
-        monkeypatch.setitem(hf.AttentionInterface._global_mapping, "own", mixing)
-        trainer.model.set_attn_implementation("own")
-    job = meshcut.torch.from_trainer({"data": 1}, trainer)
-    widths = {width for n in range(3) for width in widths_of(job.batch(n))}
-    assert len(widths) > 1 and max(widths) < 8
-    assert_logs_alike(trainer, "loss")
+    assert_matches(meshcut.torch.from_trainer({"data": 1}, trainer := RAGGED[name]()), trainer)
 
 
 def test_rows_are_grouped_by_length_in_the_trainers_order():

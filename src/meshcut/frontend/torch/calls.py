@@ -140,7 +140,7 @@ class TorchDialect:
         wall = self._wall()
         arrays = wall.recorded_run.phase_of(step).batches.flatten(given, "The batch")
         wall.confirm(given, step, "this batch")
-        return wall.padded(step, "step", arrays) | wall.scheduled(step)
+        return arrays | wall.scheduled(step)
 
     def tensor(self, array: Any) -> torch.Tensor:
         return tensor_of(array, copy=False)

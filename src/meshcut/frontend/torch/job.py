@@ -1,7 +1,7 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
 import inspect
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from typing import Any, TypeVar
@@ -21,7 +21,6 @@ from meshcut.frontend.torch.calls import TorchDialect
 from meshcut.frontend.torch.eager import EagerPyTorch
 from meshcut.frontend.torch.exports.describe import describe_folder, require_same_folder
 from meshcut.frontend.torch.exports.preprocessing import Preprocessing
-from meshcut.frontend.torch.padding.lengths import require_lengths
 from meshcut.frontend.torch.recording.program import Program
 from meshcut.frontend.torch.recording.recorded_run import DataCheck, RecordedRun
 from meshcut.frontend.torch.recording.scheduled import SCHEDULED
@@ -58,7 +57,6 @@ def job(
     evaluations: Mapping[str, Evaluation] | None = None,
     tokenizer: Any = None,
     batch_rules: Mapping[str, PartitionSpec] | None = None,
-    lengths: Sequence[int] = (),
     # It saves running the step's Python for each batch and each call, which takes about 13 ms a layer. It is off
     # since a variable that changes would then be ignored, as under `jax.jit`. Turn it on for steps that are shorter
     # than that, or under `meshcut.open`, once the job has run without it (journal/pytorch-tape.md).
@@ -86,7 +84,6 @@ def job(
         evaluations: Evaluations over whole data sets, by name. Their functions are like `evaluate`.
         tokenizer: What an export includes, in place of the tokenizer that was published with the model.
         batch_rules: Shardings for the batch's leaves, as in `meshcut.Job`.
-        lengths: Numbers of tokens, up to the next of which a batch is padded if that is proved to change nothing.
         pure: Declares that nothing but the state and the batch's arrays and numbers changes what the step, the
             evaluations and called functions compute. Only the first batches are then checked.
         options: Other fields of `meshcut.Job`, such as `state_rules` and `memory_per_device`.
@@ -102,10 +99,10 @@ def job(
         batch_rules = {f"^{SCHEDULED}": PartitionSpec(), **batch_rules}
     options = {"shape_changes": getattr(make_batch, "shape_changes", ()), **options}
     preprocessing = Preprocessing(tokenizer, {"code": (make, step, batch)})
-    seeds, lengths = SeedsOfJob(), require_lengths(lengths)
+    seeds = SeedsOfJob()
 
     def translated() -> Job:
-        it = _Translation(Code(make, step, schedule, evaluate), preprocessing, seeds, pure, lengths)
+        it = _Translation(Code(make, step, schedule, evaluate), preprocessing, seeds, pure)
         eval_batches = Batches(make_eval_batch, "eval_batch") if make_eval_batch else None
         if evaluate and eval_batches:
             it.evaluations["evaluate"] = evaluate, eval_batches
@@ -167,10 +164,7 @@ class _OfProgram(Evaluation):
 class _Translation:
     """Records the user's code when it is first needed."""
 
-    def __init__(
-        self, code: Code, tokenizer: Preprocessing, seeds: SeedsOfJob, is_pure: bool, lengths: Sequence[int]
-    ) -> None:
-        self._lengths = lengths
+    def __init__(self, code: Code, tokenizer: Preprocessing, seeds: SeedsOfJob, is_pure: bool) -> None:
         self.code, self._tokenizer, self._seeds = code, tokenizer, seeds
         self._is_pure, self.shapes = is_pure, list[Batches]()
         """The batch function, once for each of its shapes."""
@@ -245,7 +239,7 @@ class _Translation:
         """What the host's code runs behind. It has to know the step, so a batch loader records that too."""
         with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
             recorded_run = RecordedRun(self.code, self.shapes, self.evaluations, self._seeds.before_make(), self._check)
-            return Wall(recorded_run, self.evaluations, self._is_pure, self._lengths)
+            return Wall(recorded_run, self.evaluations, self._is_pure)
 
     @property
     def is_recorded(self) -> bool:

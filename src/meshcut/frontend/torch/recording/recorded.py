@@ -1,7 +1,5 @@
 """Defines what recorder.py makes of the user's code."""
 
-import itertools
-from collections.abc import Mapping
 from dataclasses import dataclass, field
 from numbers import Real
 from typing import Any, NamedTuple
@@ -11,8 +9,6 @@ import torch
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch.batches.delivery import Batches, leaves_of
-from meshcut.frontend.torch.padding import proof
-from meshcut.frontend.torch.padding.lengths import Padding
 from meshcut.frontend.torch.recording.branches import Counters
 from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.state.overlay import Overlay, TensorStates
@@ -66,17 +62,6 @@ class Recorded:
         number = Numbering()
         one, two = ((*x.state, *x.metrics, *x.checks, repr(x.prints), *map(number, x.values)) for x in (self, other))
         return one == two
-
-    def is_like_padded(self, other: "Recorded", paddings: Mapping[proof.Calls, Padding]) -> bool:
-        """Tells the same of a recording whose batch has padding. A check's message may differ, if it names a size."""
-
-        def results(x: Recorded) -> list[Value]:
-            checks = sorted(itertools.chain(*x.checks.values()), key=lambda each: (each.call.serial, each.index))
-            return [*x.metrics.values(), *x.state.values(), *checks]
-
-        one, two = ((*x.state, *x.metrics, len(x.values), repr(x.prints)) for x in (self, other))
-        is_whole = not (self.forks or other.forks)  # Otherwise a skipped step has a recording of its own.
-        return is_whole and one == two and proof.are_equal(results(self), results(other), paddings)
 
 
 class Moment(NamedTuple):

@@ -13,7 +13,7 @@ import contextlib
 import functools
 import itertools
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar
@@ -23,8 +23,7 @@ import torch
 
 from meshcut.data import Rows, placing
 from meshcut.errors import BadInput, BrokenRule, DataFault
-from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, dtype_in_step, leaves_of
-from meshcut.frontend.torch.padding.lengths import Padding, Probed, padded, paddings_for, probes_for
+from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, leaves_of
 from meshcut.frontend.torch.recording import reshaping
 from meshcut.frontend.torch.recording.originals import Originals
 from meshcut.frontend.torch.recording.recorded import Phase, Recorded
@@ -39,7 +38,6 @@ from meshcut.frontend.torch.state.heap import Place, Snapshot
 from meshcut.frontend.torch.state.holders import hash_of_bytes, is_meshcuts
 from meshcut.frontend.torch.state.overlay import Overlay, wired
 from meshcut.frontend.torch.state.settings import keeping_settings
-from meshcut.frontend.torch.symbolic.dtypes import to_numpy
 from meshcut.frontend.torch.symbolic.refusals import Crossing
 from meshcut.frontend.torch.symbolic.tripwires import Alarm
 from meshcut.frontend.torch.tracing.session import LEAST_DATASET
@@ -47,7 +45,6 @@ from meshcut.frontend.torch.tracing.session import LEAST_DATASET
 T = TypeVar("T")
 _PROBED_BATCHES = 3
 _MOST_SHAPES = 64
-_MOST_PROOFS = 2**14
 _MANY_CALLS = 10**9
 
 
@@ -78,11 +75,9 @@ class _Fence:
 class Wall:
     """Runs the host's code of a job that has been recorded."""
 
-    def __init__(
-        self, recorded_run: RecordedRun, evaluations: Evaluations, is_pure: bool, lengths: Sequence[int]
-    ) -> None:
+    def __init__(self, recorded_run: RecordedRun, evaluations: Evaluations, is_pure: bool) -> None:
         """The recordings of a job that `is_pure` are confirmed only for its first batches."""
-        self.is_pure, self._lengths = is_pure, lengths
+        self.is_pure = is_pure
         self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
         self._lock, self._refusal = threading.RLock(), ""
         self._with_flags = {tuple[str, ...](): recorded_run}
@@ -95,7 +90,6 @@ class Wall:
         self._states_of_moved = [state_of_tensor(tensor) for *_, tensor in self._moved]
         self._originals, self.stand_ins = Originals(recorded_run), StandIns(recorded_run)
         self._reshaped = functools.lru_cache(_MOST_SHAPES)(self._record_for)
-        self._may_pad = functools.lru_cache(_MOST_PROOFS)(self._prove_padding)
         with self.as_recorded():
             self._tapes = {phase.batches: self._tapes_of(phase, evaluations) for phase in recorded_run.steady}
             reached = Snapshot(recorded_run.roots())
@@ -159,12 +153,6 @@ class Wall:
         """Returns the tape for the shapes of a batch, which follows or is the training batch of this number."""
         steady, batches = self._steady(number), self.batches_of(number, function)
         shapes = batches.other_shapes(leaves_of(batch))
-        if shapes and isinstance(self._lengths, Probed):  # Its own shapes then need no recording.
-            arrays = batches.flatten(batch, "The batch")
-            if (paddings := self._paddings(number, function, arrays)) and self._has_proved_probes(
-                number, function, arrays
-            ):
-                shapes = batches.other_shapes(padded(arrays, paddings))
         return self._reshaped(steady, function, shapes)[2] if shapes else self._tapes[steady.batches][batches]
 
     def _record_for(self, steady: Phase, function: str, shapes: Shapes) -> tuple[Batches, Recorded, Tape]:
@@ -177,47 +165,6 @@ class Wall:
         except BadInput as refusal:  # Another try would go the same way.
             raise DataFault(str(refusal)) from None
         return batches, recorded, Tape(run, steady, batches, recorded, evaluate)
-
-    def padded(self, number: int, function: str, arrays: dict[str, Any]) -> dict[str, Any]:
-        """Returns a batch's arrays as the workers get them. Those of the first step or the first shapes stay.
-
-        The tape compares the batch without its padding, and the proof compares that tape with the padded recording.
-        With `Probed` lengths, the tape takes the padded shapes, and the proof those of two probes.
-        """
-        if not (paddings := self._paddings(number, function, arrays)):
-            return arrays
-        may_pad = self._has_proved_probes(number, function, arrays) or self._is_proved(
-            number, function, arrays, paddings
-        )
-        return padded(arrays, paddings) if may_pad else arrays
-
-    def _paddings(self, number: int, function: str, arrays: dict[str, Any]) -> dict[str, Padding]:
-        is_new = (number or function != "step") and self.batches_of(number, function).other_shapes(arrays)
-        return paddings_for(arrays, self._lengths) if is_new else {}
-
-    def _has_proved_probes(self, number: int, function: str, arrays: dict[str, Any]) -> bool:
-        probes = probes_for(arrays, self._lengths)
-        return bool(probes) and all(self._is_proved(number, function, *each) for each in probes)
-
-    def _is_proved(self, number: int, function: str, arrays: dict[str, Any], paddings: dict[str, Padding]) -> bool:
-        shapes = tuple(tuple(getattr(arrays[name], "shape", ())) for name in self.batches_of(number, function).arrays)
-        with self.as_recorded():
-            return self._may_pad(self._steady(number), function, shapes, tuple(paddings.items()))
-
-    def _prove_padding(self, steady: Phase, function: str, own: Shapes, given: Iterable[tuple[str, Padding]]) -> bool:
-        batches, paddings = self.batches_of(steady.batches.number, function), dict(given)
-        shapes = dict(zip(batches.arrays, own, strict=True))
-        wider = tuple(paddings[name].shape if name in paddings else shape for name, shape in shapes.items())
-
-        def placeholders(name: str) -> Any:
-            inputs, dtype = self.recorded_run.recorder.inputs, to_numpy(dtype_in_step(batches.arrays[name]))
-            return tuple(inputs["batch", name, each, dtype].call for each in (shapes[name], paddings[name].shape))
-
-        try:
-            one, other = (self._reshaped(steady, function, each)[1] for each in (own, wider))
-        except DataFault:  # If the batch's own shapes are at fault, its check says so.
-            return False
-        return one.is_like_padded(other, {placeholders(name): each for name, each in paddings.items()})
 
     def guarded(self, missing: set[str]) -> set[str]:
         """Returns those of some leaves that the first step may initialise, although `make` creates them."""
@@ -291,7 +238,7 @@ class Wall:
             scheduled = self.scheduled(step)
             batch, arrays = self._make(self.recorded_run.phase_of(step).batches, step, step)
             self._latest = step, batch
-        return scheduled | self.padded(step, "step", arrays)
+        return scheduled | arrays
 
     def evaluation_batch(self, function: str, number: int, steps: int) -> dict[str, Any]:
         """Makes a batch for an evaluation that follows so many `steps`."""
@@ -305,7 +252,7 @@ class Wall:
         if not is_only_looked_at and not (self.is_pure and number >= _PROBED_BATCHES):
             with self.as_recorded(), self._refusing_for_good():
                 self._tape_for(max(steps - 1, 0), function, batch).confirm(batch, f"{batches.name}({number})")
-        return self.padded(max(steps - 1, 0), function, arrays)
+        return arrays
 
     def _make(self, batches: Batches, number: int, steps: int) -> tuple[Any, dict[str, Any]]:
         """Makes a batch as the eager loop would after so many `steps`. Returns it, and its arrays."""

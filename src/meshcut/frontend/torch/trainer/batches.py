@@ -5,7 +5,7 @@ A step that accumulates gets its *parts*, which the trainer's collator makes one
 
 import itertools
 import random
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from typing import Any
 
@@ -60,8 +60,6 @@ class TrainingBatches:
         """Makes a step's batch. If an epoch's last step has fewer parts, one is repeated, so the leaves stay."""
         parts = [collated(self._collator, group, random.getrandbits(63)) for group in groups]
         batch: dict[str, Any] = {"parts": parts + parts[:1] * (self.accumulated - len(parts))}
-        if isinstance(parts[0], Mapping) and "position_ids" in parts[0] and "attention_mask" not in parts[0]:
-            batch["tokens"] = np.array([np.prod(each["position_ids"].shape) for each in batch["parts"]], np.int32)
         return batch if self.accumulated == 1 else batch | {"present": np.ones(len(parts), np.int32)}
 
 

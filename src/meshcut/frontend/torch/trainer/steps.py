@@ -21,10 +21,9 @@ import torch
 from meshcut.data.seeding import Generators, seeded
 from meshcut.frontend.torch.batches.batch_layout import FOR_ANY_BATCH
 from meshcut.frontend.torch.job import job
-from meshcut.frontend.torch.padding.lengths import Probed
 from meshcut.frontend.torch.state.scalars import as_number
 from meshcut.frontend.torch.symbolic.numbers import Number
-from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.tracing.device_arguments import with_any_device_map
 from meshcut.frontend.torch.tracing.loading import loading_lazily
 from meshcut.frontend.torch.tracing.replay import Replay
@@ -41,8 +40,6 @@ from meshcut.metrics.combining import Mean
 _DATA = ("train_dataset", "eval_dataset", "data_collator")
 _OF_A_COUNT = " > 0 else 0.0"
 """TRL tests in this way whether a batch has any token to take a mean over."""
-_LENGTHS = Probed((32, 64, 96, *(quarters << power for power in range(5, 16) for quarters in range(4, 8))))
-"""There are four from one power of two to the next, so a tenth of a padded batch is padding on average."""
 _TOKENIZERS = ("processing_class", "_tokenizer")
 
 
@@ -91,7 +88,7 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
 
     evaluations = {name: Evaluation(evaluate, each) for name, each in sets.items()} | options.pop("evaluations", {})
     tokenizer = given.processing_class or getattr(given.data_collator, "tokenizer", None)
-    options = {"tokenizer": tokenizer, "evaluations": evaluations, "lengths": _LENGTHS, **options}
+    options = {"tokenizer": tokenizer, "evaluations": evaluations, **options}
     defaults = run_options(given.args, batches.steps, batches.steps_an_epoch)
     return job(mesh, make, step, batches.loader, lambda _: scheduling.scheduler, run_options=defaults, **options)
 
@@ -178,8 +175,7 @@ def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: An
         loss = 0
         for number, part in enumerate(parts, 1):
             trainer.accelerator.gradient_state._set_sync_gradients(number == len(parts))
-            with _counting_by_leaf(trainer, part, batch["tokens"][number - 1] if "tokens" in batch else None):
-                loss = loss + trainer.training_step(model, part, items)
+            loss = loss + trainer.training_step(model, part, items)
     trainer.current_gradient_accumulation_steps = None
     gradients = [each.grad for each in model.parameters() if each.grad is not None]
     norm = torch.nn.utils.get_total_norm(gradients)
@@ -190,20 +186,6 @@ def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: An
     state.global_step += 1
     state.epoch = batches.epoch_after(state.global_step, batch)
     return _logged(trainer) | {"loss": loss, "grad_norm": norm, "learning_rate": optimizer.param_groups[0]["lr"]}
-
-
-def _counting_by_leaf(trainer: Any, part: Any, count: Any) -> contextlib.AbstractContextManager[object]:
-    """TRL counts packed tokens by their shape, which would rule out padding. It gets the same `count` from a leaf."""
-    if not isinstance(count, TracedTensor):
-        return contextlib.nullcontext()
-    gather, tokens = trainer.accelerator.gather_for_metrics, part["position_ids"].numel()
-
-    def gathered(given: Any, *args: Any, **kwargs: Any) -> Any:
-        contents = contents_of(given) if isinstance(given, TracedTensor) and not given.ndim else None
-        is_count = contents and contents.value.is_known and not given.requires_grad and given.item() == tokens
-        return gather(count.to(given.dtype) if is_count else given, *args, **kwargs)
-
-    return mock.patch.dict(vars(trainer.accelerator), gather_for_metrics=gathered)
 
 
 def _in_one_chunk() -> contextlib.AbstractContextManager[object]:
