@@ -182,6 +182,50 @@ def test_rows_are_grouped_by_length_in_the_trainers_order():
     assert_logs_alike(trainer, "loss")
 
 
+class Holding(hf.Trainer):
+    """It knows some weights in each way that Python has."""
+
+    def __init__(self, *args, **kwargs):
+        super().__init__(*args, **kwargs)
+        own = [*self.model.model.layers.parameters()]
+        self.listed, self.members, self.ids, self.by_id = own[:2], {own[2]}, {id(own[3])}, {id(own[4]): 3}
+        self.model.get_input_embeddings().weight.register_hook(lambda grad: grad * (torch.arange(40) > 20)[:, None])
+        own[5].register_post_accumulate_grad_hook(lambda weight: weight.grad.mul_(-1) is None or None)
+        self.optimizer_cls_and_kwargs = torch.optim.SGD, {"params": [{"params": [*self.model.parameters()]}], "lr": 1}
+
+    def compute_loss(self, model, inputs, return_outputs=False, num_items_in_batch=None):
+        shares = [(x in self.members) + 2 * (id(x) in self.ids) + self.by_id.get(id(x), 0) for x in model.parameters()]
+        terms = [share * x.square().sum() for share, x in zip(shares, model.parameters(), strict=True)]
+        penalty = sum(terms) + sum(each.abs().sum() for each in self.listed)
+        return super().compute_loss(model, inputs, False, num_items_in_batch) + 0.01 * penalty
+
+
+def test_a_weight_is_replaced_everywhere_and_keeps_its_hooks():
+    assert_logs_alike(plain(kind=Holding, max_steps=3, gradient_accumulation_steps=1), "loss")
+
+
+def test_a_step_that_reads_a_weight_from_out_of_reach_is_refused():
+    trainer = plain(gradient_accumulation_steps=1)
+    trainer.eval_dataset, trainer.data_collator.weight = None, trainer.model.model.norm.weight
+    trainer.compute_loss_func = lambda outputs, *_, **__: (outputs.logits.mean() * trainer.data_collator.weight).sum()
+    with pytest.raises(BadInput, match="as it was before training"):
+        initial_state(meshcut.torch.from_trainer({"data": 1}, trainer))
+
+
+@pytest.mark.processes
+def test_a_published_model_whose_batch_norms_have_counted_trains():
+    config = hf.ResNetConfig(embedding_size=4, hidden_sizes=[4], depths=[1], layer_type="basic", num_labels=3)
+    (model := hf.ResNetForImageClassification(config))(torch.randn(4, 3, 16, 16))
+    model.save_pretrained("resnet")
+    rows, events = [{"pixel_values": torch.randn(3, 16, 16), "labels": n % 3} for n in range(4)], []
+    arguments = hf.TrainingArguments(**trainers.USUAL | {"max_steps": 2, "gradient_accumulation_steps": 1})
+    trainer = hf.Trainer(type(model).from_pretrained("resnet"), arguments, train_dataset=rows)
+    meshcut.train(meshcut.torch.from_trainer({"data": 1}, trainer), steps=2, run_dir="run", observers=[events.append])
+    trainer.train()
+    losses = [each["metrics"]["loss"] for each in events if each["event"] == "step"]
+    assert losses == pytest.approx([each["loss"] for each in trainer.state.log_history[:-1]], rel=1e-3)
+
+
 class Saving(hf.Trainer):
     def save_model(self, *_):
         pass

@@ -69,7 +69,8 @@ class Derivation:
 
     def drawn_outside(self) -> list[str]:
         """Returns the loaded leaves that `init` makes from constant arrays, and not from the key (outside.py)."""
-        tables = (name for name, value in self._loaded.items() if self._has_table(value))
+        read = set(self._graph.reads.values())  # The job's own code loads these, so all that follows is in the graph.
+        tables = (name for name, value in self._loaded.items() if value not in read and self._has_table(value))
         return [name for name in tables if not self._lineage.is_random(self._loaded[name])]
 
     def constant_leaves(self) -> list[str]:

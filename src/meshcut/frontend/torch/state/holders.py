@@ -58,6 +58,8 @@ _SHOWN_WHOLE: tuple[type, ...] = (
 )
 _MADE_BY_DYNAMO = "__dynamo_disable"
 """PyTorch keeps a wrapper in this attribute of a function, from its first call on."""
+UNWALKED = "_meshcut_unwalked"
+"""An object may have this attribute, with the names of others that take long to walk and are watched in another way."""
 _DICTS = (collections.OrderedDict, dict)
 _CACHES_OF_CLASSES = ("_abc_impl", "__slotnames__", "__annotations__")
 
@@ -217,8 +219,8 @@ def _of_instance(thing: Any) -> Iterator[Holder]:
         yield Holder("{path}", lambda: {0: frozenset(thing)}, lambda x: _refill(thing, x[0]), is_copy=True, live=thing)
     elif isinstance(thing, weakref.ref) or not hasattr(thing, "__slots__"):
         yield from _of_native(thing)
-    if isinstance(getattr(thing, "__dict__", None), dict):
-        yield _mapping("{path}.{key}", vars(thing))
+    if isinstance(own := getattr(thing, "__dict__", None), dict):
+        yield _mapping("{path}.{key}", own, own.keys() - own[UNWALKED] if UNWALKED in own else None)
     if slots := slots_of(kind):
         yield attributes(thing, slots)
     if has_users_code(kind) or _library_of(kind) or isinstance(thing, torch.nn.Module | torch.optim.Optimizer):

@@ -42,6 +42,7 @@ class SharedMemory:
     def __init__(self) -> None:
         self._loans: list[_Loan] = []
         self._outdated: list[np.ndarray] = []
+        self._adopted: dict[int, torch.Tensor] = {}
         self.real_writes: list[torch.Tensor] = []
         """The real tensors that recorded code has tried to write to. Those have to be adopted (adoption.py)."""
         self.on_outdated: Callable[[], object] = lambda: None
@@ -74,6 +75,12 @@ class SharedMemory:
         """Notes that the steps write to a copy of a real tensor."""
         if has_bytes(real):
             self._outdated.append(bytes_of(real))
+            self._adopted[real.data_ptr()] = real
+
+    def require_current(self, real: torch.Tensor) -> None:
+        """Refuses to read such a tensor. Whatever has kept it was out of reach when its copy took its place."""
+        if self._adopted and has_bytes(real) and real.data_ptr() in self._adopted:
+            raise refusals.Untraceable("This reads a weight as it was before training.", "Take it from the model.")
 
     def note_bound(self, tensor: torch.Tensor) -> None:
         """Notes that a tensor is in the state."""

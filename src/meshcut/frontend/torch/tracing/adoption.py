@@ -1,18 +1,24 @@
 """Takes in a model's real tensors, such as those of a model that was created before `make` was called."""
 
+import operator
 from collections import Counter
 from collections.abc import Collection
 from typing import Any
 
 import torch
+from torch.utils.weak import WeakTensorKeyDictionary
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
+from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.state.shared_memory import SharedMemory
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.tracing.loading import MOST_CONSTANT_BYTES
 from meshcut.frontend.torch.tracing.session import Session
 from meshcut.support.units import describe_bytes
+
+FIRST_VALUES = WeakTensorKeyDictionary()
+"""For some real tensors, a traced one with the same elements, which the workers read from files. `adopt` takes it."""
 
 
 def real_tensors(session: Session, written: Collection[str]) -> dict[str, torch.Tensor]:
@@ -35,7 +41,7 @@ def real_tensors(session: Session, written: Collection[str]) -> dict[str, torch.
             raise BadInput(f"{path} belongs to a lazy module, which has no shape yet. Spell out its sizes.")
         if tensor.numel() and users[tensor.untyped_storage().data_ptr()] > 1:
             raise BadInput(f"{path} shares its memory with another tensor that was made outside make(). {advice}")
-    if (size := sum(each.nbytes for each in found.values())) > MOST_CONSTANT_BYTES:
+    if (size := sum(each.nbytes for each in found.values() if each not in FIRST_VALUES)) > MOST_CONSTANT_BYTES:
         raise BadInput(
             f"{describe_bytes(size)} of the model, such as {next(iter(found))}, was made outside make(), and every "
             f"worker would hold all of it. {advice}"
@@ -48,17 +54,38 @@ def adopt(session: Session, written: Collection[str], memory: SharedMemory) -> d
     twins: dict[int, Any] = {}
     trained = {id(x) for each in session.optimizers for group in each.param_groups for x in group["params"]}
     for path, tensor in (real := real_tensors(session, written)).items():
-        if tensor.grad is not None or any(getattr(tensor, name) for name in private.TENSOR_HOOKS):
-            raise BadInput(f"{path} was made outside make(), and has a gradient or a hook. Create it inside make().")
-        twin = tensor.detach().clone()
+        if tensor.grad is not None:
+            raise BadInput(f"{path} was made outside make(), and has a gradient. Create it inside make().")
+        twin = FIRST_VALUES.pop(tensor, tensor).detach().clone()
         if isinstance(tensor, torch.nn.Parameter):
             twin = torch.nn.Parameter(twin, tensor.requires_grad)
-        if path in written or (tensor.requires_grad and id(tensor) in trained):
-            memory.note_adopted(tensor)
+        for name in (each for each in private.TENSOR_HOOKS if getattr(tensor, each)):
+            setattr(twin, name, getattr(tensor, name))  # The hooks' handles refer to this very table.
         twins[id(tensor)] = twin
         twin.__dict__.update(vars(tensor))
+    for path, tensor in real.items():
+        if path in written or (tensor.requires_grad and id(tensor) in trained):
+            memory.note_adopted(tensor)
     if real:
-        session.snapshot().replace(twins)
+        _replace(session.snapshot({"twins": [*twins.values()]}), twins)
         if left := real_tensors(session, written):
             raise BadInput(f"{next(iter(left))} was made outside make(). Create and load the whole model inside it.")
     return real
+
+
+def _replace(reached: Snapshot, twins: dict[int, Any]) -> None:
+    """Replaces tensors also where code knows them by their `id`, or as the members of a set."""
+
+    def swapped(value: Any) -> Any:
+        if type(value) in (tuple, frozenset) and any(map(operator.is_not, new := [*map(swapped, value)], value)):
+            return type(value)(new)
+        return id(twins[value]) if type(value) is int and value in twins else twins.get(id(value), value)
+
+    if any(id(getattr(node, "variable", None)) in twins for node in reached.instances(torch.autograd.graph.Node)):
+        raise BadInput("The job keeps the `grad_fn` of a weight that was made outside make(). Use its `register_hook`.")
+    reached.replace(twins)
+    for group in (each for each in reached.groups() if each.holder.write and not each.is_in_cache):
+        held = group.holder.read()
+        if any(swapped(each) is not each for item in held.items() for each in item):
+            assert group.holder.write
+            group.holder.write({swapped(key): swapped(value) for key, value in held.items()})

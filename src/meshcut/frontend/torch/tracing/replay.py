@@ -366,6 +366,7 @@ class Replay(Interpreter):
 
     def operand(self, tensor: torch.Tensor) -> Value:
         if not isinstance(tensor, TracedTensor):
+            self.memory.require_current(tensor)
             return super().operand(tensor)
         if refusal := getattr(tensor.untyped_storage(), "refusal", None):
             raise refusal

@@ -1,7 +1,7 @@
 """Lets the workers read from a model's files the weights that a trainer has loaded into memory.
 
 A real tensor would be a constant of the program, which every worker holds whole. So the model is loaded again, with no
-data, and each tensor that would have the very same elements gives way to its twin. All others stay as they are.
+data, and each tensor that would have the very same elements begins from the files'. adoption.py does the rest.
 """
 
 import contextlib
@@ -15,13 +15,13 @@ import torch
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.exports.adapters import bare_base, is_from, is_peft_model
 from meshcut.frontend.torch.exports.opening import loader_of, silence
-from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.state.holders import hash_of_bytes
 from meshcut.frontend.torch.symbolic import values
 from meshcut.frontend.torch.symbolic.dtypes import array_of
 from meshcut.frontend.torch.symbolic.recordings import calls_behind, is_input
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of
 from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.frontend.torch.tracing.adoption import FIRST_VALUES
 
 
 class PublishedWeights:
@@ -30,9 +30,8 @@ class PublishedWeights:
     def __init__(self) -> None:
         self._are_equal: dict[tuple[int, Hashable], bool] = {}
 
-    def take_the_place_of(self, model: torch.nn.Module, holders: Any) -> None:
-        """In a recording, replaces a model's real tensors by those of its files, also in `holders`."""
-        twins: dict[int, torch.Tensor] = {}
+    def offer_first_values(self, model: torch.nn.Module) -> None:
+        """In a recording, says which of a model's real tensors can begin from its files."""
         for published in _published_models(model) if isinstance(torch.empty(()), TracedTensor) else ():
             with bare_base(published) if is_peft_model(published) else contextlib.nullcontext(published) as base:
                 own = {
@@ -40,10 +39,8 @@ class PublishedWeights:
                 }
                 again = _loaded_again(base) if own else {}
             for name, real in own.items():
-                if name in again and id(real) not in twins and self._is_equal(again[name], real):
-                    twins[id(real)] = _like(real, again[name].detach().clone())
-        if twins:
-            Snapshot({"model": model, "holders": holders}).replace(twins)
+                if name in again and self._is_equal(again[name], real):
+                    FIRST_VALUES[real] = again[name]
 
     def _is_equal(self, twin: torch.Tensor, real: torch.Tensor) -> bool:
         with private.without_modes(), private.without_function_modes():
@@ -83,9 +80,3 @@ def _hash_of(twin: torch.Tensor) -> Hashable:
     if contents.value.call.routine:
         contents.value.call.contents = None
     return found
-
-
-def _like(real: torch.Tensor, twin: torch.Tensor) -> torch.Tensor:
-    twin = torch.nn.Parameter(twin, real.requires_grad) if isinstance(real, torch.nn.Parameter) else twin
-    vars(twin).update(vars(real))
-    return twin

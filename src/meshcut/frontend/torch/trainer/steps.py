@@ -139,8 +139,6 @@ def _prepare(trainer: Any, loader: _Unwalked, published: PublishedWeights) -> to
 
     vars(trainer).update({x: _Unwalked(vars(trainer)[x]) for x in _DATA if vars(trainer).get(x) is not None})
     trainer.callback_handler.callbacks = []
-    if not trainer.model_init:  # `train` then makes another model, and does so inside this recording.
-        published.take_the_place_of(_models_of(trainer), trainer.optimizer)
     with contextlib.ExitStack() as stack, contextlib.suppress(_HasBegun):
         stack.enter_context(mock.patch.dict(vars(trainer.callback_handler), on_train_begin=begin))
         stack.enter_context(mock.patch.object(trainer, "get_train_dataloader", lambda: loader))
@@ -157,7 +155,8 @@ def _prepare(trainer: Any, loader: _Unwalked, published: PublishedWeights) -> to
             module
         ):  # DPO turns checkpointing off and on, which would add a hook each time.
             module.enable_input_require_grads = lambda: None
-    return _models_of(trainer)
+    published.offer_first_values(models := _models_of(trainer))
+    return models
 
 
 def _models_of(trainer: Any) -> torch.nn.Module:
