@@ -107,3 +107,5 @@ So with these rewrites, hiding every collective would still not reach 1.7. The m
 
 The figure comes from the solutions that the search has seen already, so it solves and builds nothing. Scaled by the one build that fitted, it promised 4.4% where planning again gave none.
 It is now scaled by the worst build. For three caps of one small job it then said 4.2, 5.6 and 2.7%, and planning again gave 3.9, 3.8 and 2.0%. We compared no offer for a GPU in this way.
+
+It is a new capability that no fix needs, so it was left out of 0.4.0. [The patch](planning-waits/larger-cap.patch) has it.

@@ -10,7 +10,7 @@ import lazy_loader
 
 from meshcut.support.logs import show_logs_if_asked
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
 _IMPORTED_AT_NS = _time.time_ns()
 
 __getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)

@@ -83,16 +83,6 @@ def test_a_refusal_says_that_only_the_given_number_of_microbatches_was_tried():
         compile_job(job, Options(memory=1000, microbatches=2))
 
 
-def test_the_cap_that_a_plan_offers_gives_about_the_gain_that_it_says():
-    job = residual_job({"data": 2}, layers=8, rows=16384, width=2048)
-    roomy = compile_job(job, Options(memory=10**11)).bundle
-    tight = compile_job(job, Options(memory=int(0.4 * roomy.peak_bytes))).bundle
-    assert roomy.more_memory is None and tight.more_memory.cap_bytes > tight.cap_bytes
-    offered = compile_job(job, Options(memory=tight.more_memory.cap_bytes)).bundle
-    saved = 1 - offered.predicted_step_s / tight.predicted_step_s
-    assert saved == pytest.approx(tight.more_memory.saved_fraction, rel=0.35)
-
-
 def test_no_smaller_budget_and_no_forced_count_gives_a_faster_plan():
     root = variant_of(residual_job({"data": 4}, layers=8, rows=1 << 15, width=256), Target.for_machines(2))
     seconds = []

@@ -179,14 +179,6 @@ def crowded_bytes(functions: Mapping[str, Executable], target: Target, cap_bytes
     return max(cap_bytes - target.accelerator.usable_bytes_with(len(groups)), 0)
 
 
-class MoreMemory(msgspec.Struct, frozen=True):
-    """An estimate of what a larger memory cap would gain."""
-
-    cap_bytes: int
-    saved_fraction: float
-    """The part of the predicted step that it would save."""
-
-
 class Bundle(msgspec.Struct, frozen=True):
     """The compiled functions of a job, with the figures that the compiler promises about them.
 
@@ -236,7 +228,6 @@ class Bundle(msgspec.Struct, frozen=True):
     """A bound on the slots that the agent holds for each worker, or 0 if the cap has no room for any."""
     timeline_step_s: float = 0.0
     """The step by the planner's model. `predicted_step_s` is the longer of this and `replayed_step_s`."""
-    more_memory: MoreMemory | None = None
 
     @property
     def replayed(self) -> dict[str, float]:
@@ -275,7 +266,6 @@ class Bundle(msgspec.Struct, frozen=True):
         more: tuple[str, ...] = ("slot_bytes", "machine_sent_bytes", "optimality_gap", "model_flops", "predicted_mfu")
         more += ("timeline_step_s", "replayed_step_s") if self.replayed_step_s else ()
         figures = {name: getattr(self, name) for name in (*names, *more)}
-        figures["more_memory"] = msgspec.to_builtins(self.more_memory)
         return {"fits": True, "mesh": self.mesh.sizes, **figures, "rewrites": list(self.rewrites)}
 
     @property

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from meshcut.backends.accelerator.reordering import is_doubled
 from meshcut.backends.bounds import memory_figures, slot_bytes
-from meshcut.backends.executable import SHAPES, Bundle, Executable, MoreMemory, is_evaluation
+from meshcut.backends.executable import SHAPES, Bundle, Executable, is_evaluation
 from meshcut.backends.interface import BuildingBackend
 from meshcut.backends.xla_options import UNPIPELINED
 from meshcut.compiler import allowance
@@ -42,7 +42,6 @@ class Built(NamedTuple):
 
     functions: dict[str, PlannedFunction]
     bundle: Bundle
-    more_memory: MoreMemory | None = None
 
     @property
     def main(self) -> PlannedFunction:

@@ -227,8 +227,7 @@ def _search(
             built = _build_again(builder, PlanFile.decode(options.replay).replay(builder.traced, mesh))
         if cap_bytes is not None and built.bundle.peak_bytes > cap_bytes:
             raise refusal(built, cap_bytes, request, builder)
-        bundle = msgspec.structs.replace(built.bundle, more_memory=built.more_memory)
-        return Compiled(bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
+        return Compiled(built.bundle, PlanFile.of(built.functions).encode(), cap_bytes, lambda: built.functions)
 
 
 def _build_again(builder: Builder, planned: dict[str, PlannedFunction]) -> Built:

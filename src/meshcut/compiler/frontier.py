@@ -53,10 +53,6 @@ class Frontier:
         self._last_limit_bytes: float | None = None
         """The budget of the latest search, if there has been one."""
 
-    @property
-    def solved(self) -> list[Variant]:
-        return list(self._solved)
-
     def best(self, budget_bytes: float | None) -> Candidate:
         """Searches, and returns the candidate within the budget whose timeline is shortest, or one of the smallest.
 

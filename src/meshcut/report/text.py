@@ -46,7 +46,6 @@ def summary(plan: PlanFacts) -> str:
             *speed(plan),
             *plan.parallelism,
             headline(plan),
-            *_more_memory(plan),
             *_between_machines(plan),
             optimality(plan),
         ],
@@ -84,13 +83,6 @@ def optimality(plan: PlanFacts) -> str:
     room = "" if plan.compiled.cap_bytes is None else " in the same memory"
     percent = math.ceil(1000 * plan.optimality_gap) / 10
     return f"No other sharding of {step} could save more than {percent:.1f}% of its time{room}, before overlap."
-
-
-def _more_memory(plan: PlanFacts) -> list[str]:
-    if not (offer := plan.compiled.bundle.more_memory):
-        return []
-    cap = describe_bytes(offer.cap_bytes)
-    return [f"With a cap of {cap}, a step should take about {offer.saved_fraction:.0%} less time. That is an estimate."]
 
 
 def _between_machines(plan: PlanFacts) -> list[str]:
