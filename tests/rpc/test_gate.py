@@ -1,5 +1,6 @@
 """A gate admits only those who prove the key, and strangers who wait at it cost little and keep nobody out."""
 
+import asyncio
 import contextlib
 import queue
 import socket
@@ -72,3 +73,23 @@ def test_strangers_who_would_fill_a_ports_queue_do_not_make_its_link_look_cut(mo
         link = ProbeLink(1, Address(*listener.getsockname()))
         assert max(silences_s(link, 3)) < 2.5
         link.socket.close()
+
+
+def test_a_gate_closes_in_the_turn_in_which_its_last_caller_ends():
+    """The caller's task has then ended, but the gate has not yet been told."""
+    has_stopped = threading.Event()
+
+    async def admit(sock):
+        sock.close()
+        loop = asyncio.get_running_loop()
+        loop.call_soon_threadsafe = lambda stop: None  # The order to stop comes in this very turn.
+        loop.stop()
+        has_stopped.set()
+
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        close = gate.start_gate(listener, KEY, admit)
+        with gate.pass_gate(Address(*listener.getsockname()), KEY):
+            assert has_stopped.wait(60)
+        close()
+        assert close.__self__.loop.is_closed()

@@ -101,10 +101,10 @@ class _Gate:
         self.loop.remove_reader(self._listener)
         while self._challenges:
             self._drop_oldest()
-        for task in self._admitted:
+        for task in (tasks := [*self._admitted]):  # The set shrinks as soon as the loop runs again.
             task.cancel()
-        if self._admitted:
-            self.loop.run_until_complete(asyncio.wait(self._admitted))
+        if tasks:
+            self.loop.run_until_complete(asyncio.wait(tasks))
         self.loop.close()
 
     def _accept(self) -> None:
