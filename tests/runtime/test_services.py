@@ -32,7 +32,7 @@ from meshcut.runtime.config import (
 )
 from meshcut.runtime.history import events, summary
 from meshcut.runtime.os.addresses import open_listener
-from meshcut.runtime.os.supervisor import Done, Signals, StopRequest, Supervised, supervise
+from meshcut.runtime.os.supervisor import Alive, Done, Signals, StopRequest, Supervised, supervise
 from meshcut.runtime.protocol import CoordinatorConfig
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Assignment, Finish, FromCoordinator, StandingBy, Status, Timing
@@ -206,24 +206,49 @@ def test_a_service_that_ended_just_before_it_was_told_something_is_replaced_unle
         assert (service.done, len(started)) == (last_word, 1 if last_word else 2)
 
 
-@pytest.mark.parametrize(("asleep_every", "replaced_at_s"), [(1, 6), (20, 60.5)])
-def test_a_silent_service_that_only_lacks_a_core_has_longer_although_it_sleeps_at_times(
-    monkeypatch, asleep_every, replaced_at_s
-):
-    started, looks = [], itertools.count(1)
+def silence_until_replaced_s(monkeypatch, has_spoken: bool) -> float:
+    started = []
 
     def start(module: str, fds: list[int]) -> subprocess.Popen:
+        if has_spoken:
+            os.write(fds[0], frames.encode(Alive()))
         started.append(subprocess.Popen(["sleep", "600"], pass_fds=fds))
         return started[-1]
 
     monkeypatch.setattr(processes, "start_module", start)
-    monkeypatch.setattr(processes, "activity", lambda _: (next(looks) % asleep_every != 0, 0.0))
     with contextlib.closing(Supervised("coordinator")) as service:
+        service.check(awake_s=0.0, silence_s=5.5)
         silent_s = 0.0
         while len(started) == 1:
             service.check(awake_s=0.5, silence_s=5.5)
             silent_s += 0.5
-    assert silent_s == replaced_at_s
+    return silent_s
+
+
+@pytest.mark.parametrize(("asleep_every", "replaced_at_s"), [(1, 6), (20, 60.5)])
+def test_a_silent_service_that_only_lacks_a_core_has_longer_although_it_sleeps_at_times(
+    monkeypatch, asleep_every, replaced_at_s
+):
+    looks = itertools.count(1)
+    monkeypatch.setattr(processes, "main_threads_reads", lambda _: 7)
+    monkeypatch.setattr(processes, "activity", lambda _: (next(looks) % asleep_every != 0, 0.0))
+    assert silence_until_replaced_s(monkeypatch, has_spoken=True) == replaced_at_s
+
+
+def test_a_silent_service_that_imports_from_a_slow_disk_has_longer(monkeypatch):
+    looks = itertools.count()
+    monkeypatch.setattr(processes, "main_threads_reads", lambda _: next(looks) // 8)
+    monkeypatch.setattr(processes, "activity", lambda _: (False, 0.0))
+    assert silence_until_replaced_s(monkeypatch, has_spoken=True) == 60.5
+
+
+@pytest.mark.parametrize(("is_paused", "replaced_at_s"), [(True, 6), (False, 900.5)])
+def test_a_service_that_is_still_starting_is_waited_for_unless_it_is_paused(
+    monkeypatch, caplog, is_paused, replaced_at_s
+):
+    monkeypatch.setattr(processes, "is_paused", lambda _: is_paused)
+    assert silence_until_replaced_s(monkeypatch, has_spoken=False) == replaced_at_s
+    assert caplog.text.count("is still starting") == (not is_paused) and "Starting another" in caplog.text
 
 
 def test_a_coordinator_cannot_lead_a_run_that_another_command_has_changed(tmp_path):

@@ -163,6 +163,14 @@ def is_paused(pid: int) -> bool:
         return False
 
 
+def main_threads_reads(pid: int) -> int:
+    """Returns how often a process's main thread has called `read`, or 0 if the kernel does not say."""
+    try:
+        return read_status(f"/proc/{pid}/task/{pid}/io", "syscr")
+    except OSError:
+        return 0
+
+
 class CoreTimes(NamedTuple):
     """The kernel's counters for the cores that this process may use, as of a monotonic time."""
 
