@@ -8,7 +8,6 @@ import os
 import pickle
 import random
 import sys
-import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -29,6 +28,7 @@ from meshcut.job import Job, as_target, in_caller, load
 from meshcut.job.data_sample import sample_of
 from meshcut.job.jax_settings import JaxSettings, set_jax_settings
 from meshcut.rules import decomposition_for
+from meshcut.system.threads import unstarved_clock_s
 
 _SEED = 0x6D657368
 _FIRST_BATCHES = 3
@@ -94,9 +94,9 @@ def _trace(
         with contextlib.suppress(Exception):  # The data may end there.
             for number in range(1, _FIRST_BATCHES):
                 batch_like(job.batch(number))
-            deadline = time.monotonic() + LATE_BATCHES_S
+            deadline = unstarved_clock_s() + LATE_BATCHES_S
             for number in _late_numbers(build.steps)[: build.batches]:
-                if build.batches is None and time.monotonic() > deadline:
+                if build.batches is None and unstarved_clock_s() > deadline:
                     break
                 late.append(number)
                 batch_like(job.batch(number))

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
@@ -78,6 +79,12 @@ def is_runnable(thread: int) -> bool:
 def times_slept(thread: int) -> int:
     """Returns how often a thread of this process has gone to sleep. Waiting for a core does not count."""
     return read_status(f"/proc/self/task/{thread}/status", "voluntary_ctxt_switches")
+
+
+def unstarved_clock_s() -> float:
+    """Returns a monotonic time that stands still while this thread waits for a core, if the kernel counts that."""
+    counts = Path("/proc/thread-self/schedstat")
+    return time.monotonic() - (int(counts.read_text().split()[1]) / 1e9 if counts.exists() else 0.0)
 
 
 def read_status(path: str, field: str) -> int:
