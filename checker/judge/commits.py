@@ -1,10 +1,11 @@
 """What was reported as saved stays saved, and there is one history."""
 
 import math
+from collections.abc import Iterator
 
 from checker.judge.history import SKEW_S, between, last_resume_time, latest_commit, next_commit_time
 from checker.judge.verdict import Verdict
-from checker.record import Record
+from checker.record import Line, Record
 
 REPORT_DELAY_S = 1.0
 """How long after a worker finishes a step its `step` event may be written."""
@@ -27,7 +28,7 @@ def check_resumes(record: Record, verdict: Verdict) -> None:
 def check_one_history(record: Record, verdict: Verdict) -> None:
     """Commits only go forward. The exception is a late report of the very commit that a successor resumed from."""
     latest = -1
-    for event in record.events("commit"):
+    for event in _without_successors_reports(record):
         # A successor reports the latest commit again just before it resumes. For an older one, it has resumed already.
         resumes = between(record.events("resume"), 0, math.inf if event["step"] == latest else event["time"])
         resumed_from = {resume["step"] for resume in resumes}
@@ -40,6 +41,28 @@ def check_one_history(record: Record, verdict: Verdict) -> None:
             detail = f"there were two `{name}` events for generation {event['generation']}"
             verdict.require(event["generation"] not in generations, "fencing", event["time"], detail)
             generations.add(event["generation"])
+
+
+def _without_successors_reports(record: Record) -> Iterator[Line]:
+    """Yields the `commit` events, less each new leader's one report of an entry that another has reported.
+
+    A successor reports the log's latest commit unless it has seen that line. Either of the two may be written first.
+    """
+    reports: dict[tuple[object, ...], list[Line]] = {}
+    for event in record.events("commit"):
+        same = reports.setdefault(tuple(event.get(key) for key in ("run", "entry", "step", "digest")), [])
+        if not (same and "entry" in event and len(same) <= _leaders_while_latest(record, event)):
+            yield event
+        same.append(event)
+
+
+def _leaders_while_latest(record: Record, commit: Line) -> int:
+    """Returns how many coordinators began to lead between the commits on either side of this one."""
+    others = between(record.events("commit"), 0, commit["time"])
+    firsts = {event["step"]: event["time"] for event in reversed(others)}
+    since = max((time for step, time in firsts.items() if step < commit["step"]), default=firsts[commit["step"]])
+    until = min((time for step, time in firsts.items() if step > commit["step"]), default=commit["time"])
+    return len(between(record.events("leading"), since, until))
 
 
 def check_exports(record: Record, verdict: Verdict) -> None:

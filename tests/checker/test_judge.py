@@ -2,7 +2,8 @@
 
 import pytest
 
-from checker.judge import judge
+from checker.judge import Verdict, judge
+from checker.judge.commits import check_one_history
 from checker.record import Record
 
 PLAN = {"process_bytes": 200, "peak_bytes": 50}
@@ -228,3 +229,30 @@ def test_a_replacement_need_not_report_a_fault_until_it_has_resumed():
 
 def test_an_empty_record_proves_nothing():
     assert judge(Record([])).violations
+
+
+def reported(time, number, entry, digest=None):
+    return commit(time, number, digest) | {"run": "run", "entry": entry}
+
+
+SUCCESSOR = event(11, "leading", host="b", generation=2)
+RESCUE = [reported(13, 6, entry=9), event(14, "resume", step=6, generation=2)]
+
+
+@pytest.mark.parametrize(
+    ("lines", "is_sound"),
+    [
+        ([reported(10, 4, 7), SUCCESSOR, reported(12, 4, 7), *RESCUE], True),
+        ([SUCCESSOR, reported(12, 4, 7), *RESCUE, reported(15, 4, 7)], True),
+        ([reported(10, 4, 7), SUCCESSOR, reported(12, 4, 8), *RESCUE], False),
+        ([reported(10, 4, 7), SUCCESSOR, reported(12, 4, 7, "other"), *RESCUE], False),
+        ([reported(10, 4, 7), SUCCESSOR, reported(12, 4, 7), reported(12.5, 4, 7), *RESCUE], False),
+        ([reported(10, 4, 7), reported(12, 4, 7), *RESCUE], False),
+        ([reported(9, 4, 7), reported(10, 5, 8), SUCCESSOR, reported(12, 4, 7), *RESCUE], False),
+    ],
+    ids=["again", "late", "other entry", "other digest", "twice by one", "no successor", "not the latest"],
+)
+def test_only_a_successor_may_report_the_latest_entry_again(lines, is_sound):
+    first = [event(1, "leading", host="a", generation=1), reported(2, 2, entry=5)]
+    check_one_history(Record([*first, *lines]), verdict := Verdict())
+    assert (not verdict.violations) == is_sound, verdict.violations
