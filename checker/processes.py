@@ -1,8 +1,12 @@
 """What the kernel says about processes."""
 
 import contextlib
+import ctypes
 import os
+import select
 from pathlib import Path
+
+_SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = ctypes.c_long(424), ctypes.c_long(434)
 
 
 def status(pid: int) -> dict[str, str] | None:
@@ -13,6 +17,35 @@ def status(pid: int) -> dict[str, str] | None:
         return None
     fields = {name: value.strip() for name, _, value in (line.partition(":") for line in text.splitlines())}
     return fields if "VmHWM" in fields and int(fields["Tgid"]) == pid else None
+
+
+class Followed:
+    """A process that is followed by a pidfd, which unlike its id can never come to mean another."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self._handle = ctypes.CDLL(None).syscall(_SYS_PIDFD_OPEN, ctypes.c_long(pid), ctypes.c_long(0))
+
+    def __del__(self) -> None:
+        if self._handle >= 0:
+            os.close(self._handle)
+
+    def has_ended(self) -> bool:
+        if self._handle < 0:
+            return True
+        poller = select.poll()
+        poller.register(self._handle, select.POLLIN)
+        return bool(poller.poll(0))
+
+    def usage(self) -> dict[str, int] | None:
+        """The figures are this process's own if it is still there after they have been read."""
+        found = usage(self.pid)
+        return None if self.has_ended() else found
+
+    def send_signal(self, number: int) -> None:
+        """Does nothing once the process has been waited for."""
+        arguments = map(ctypes.c_long, (self._handle, number, 0, 0))
+        ctypes.CDLL(None).syscall(_SYS_PIDFD_SEND_SIGNAL, *arguments)
 
 
 def is_running(pid: int) -> bool:

@@ -103,7 +103,7 @@ class Recorder:
                 file.new_lines()
         self._is_local = is_local
         self._seen: set[int] = set()
-        self._watched: dict[int, Line] = {}
+        self._watched: dict[int, tuple[processes.Followed, Line]] = {}
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._run, daemon=True)
 
@@ -119,8 +119,9 @@ class Recorder:
 
     def watch(self, pid: int, host: str, role: str) -> None:
         with self.reading:
-            known = self._watched.setdefault(pid, {"host": host, "pid": pid, "time": 0.0, "peak_bytes": 0})
-            known["role"] = role
+            if pid not in self._watched or self._watched[pid][0].has_ended():
+                self._watched[pid] = processes.Followed(pid), {"host": host, "pid": pid, "time": 0.0, "peak_bytes": 0}
+            self._watched[pid][1]["role"] = role
 
     def read_events(self) -> None:
         with self.reading:
@@ -135,8 +136,8 @@ class Recorder:
 
     def read_usage(self) -> None:
         with self.reading:
-            for pid, known in list(self._watched.items()):
-                now, usage = time.time(), processes.usage(pid)
+            for pid, (process, known) in list(self._watched.items()):
+                now, usage = time.time(), process.usage()
                 if usage is None:
                     del self._watched[pid]
                     self.log.write({"saw": "gone", "time": now, "host": known["host"], "pid": pid})

@@ -29,20 +29,26 @@ jax.config.update("jax_platforms", "cpu")
 jax.config.update("jax_num_cpu_devices", VIRTUAL_DEVICES)
 # How long an example takes depends on what else the machine is running, so it says nothing about the code.
 hypothesis.settings.register_profile(
-    "untimed", hypothesis.settings(), deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+    "fixed",
+    hypothesis.settings(),
+    deadline=None,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
+    derandomize=True,
+    database=None,
 )
-hypothesis.settings.load_profile("untimed")
-if hypothesis.settings().derandomize:
-    # It also draws numbers that it finds in the modules imported so far, so the examples would depend on earlier tests.
-    providers._get_local_constants = providers.Constants
+hypothesis.settings.load_profile("fixed")
+# It also draws numbers that it finds in the modules imported so far, so the examples would depend on earlier tests.
+providers._get_local_constants = providers.Constants
 gc.set_threshold(*gc.get_threshold()[:2], 200)  # A full collection scans all of JAX and PyTorch.
 pytest.register_assert_rewrite("tests.support")
 pytest_plugins = [
     "tests.support.buckets",
+    "tests.support.failures",
     "tests.support.isolation",
     "tests.support.lanes",
     "tests.support.longest_first",
     "tests.support.needs",
+    "tests.support.processor_time",
 ]
 
 

@@ -73,13 +73,15 @@ def test_parallelism_follows_the_cores_and_the_memory_that_a_container_allows(tm
 
 def test_a_failed_phase_hides_no_other_and_its_tests_are_named_at_the_end(tmp_path):
     """This runs the real Makefile on a suite of three tests, in an environment that is already installed."""
-    for file in ("Makefile", "tests/support/phases.py", "tests/support/machine.py"):
+    for file in ("Makefile", "tests/support/phases.py", "tests/support/machine.py", "tests/support/failures.py"):
         (tmp_path / file).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(ROOT / file, tmp_path / file)
     (tmp_path / "tests/test_it.py").write_text(
-        "import pytest\n@pytest.mark.processes\ndef test_timed(): assert 0\n"
+        "import pytest\n@pytest.mark.processes\ndef test_timed(tmp_path):\n"
+        "    (tmp_path / 'events.jsonl').write_text('an abort')\n    assert 0, 'a promise broke'\n"
         "def test_wrong(): assert 0\ndef test_right(): pass\n"
     )
+    (tmp_path / "conftest.py").write_text('pytest_plugins = ["tests.support.failures"]')
     settings = f"PYTHON={sys.executable}", f"BIN={Path(sys.executable).parent}", "INSTALLED=", "BUILD_INPUTS="
     left_out = [f"--assume-old={target}" for target in ("system-packages", "test-newest", "mypy", "lint-imports")]
     command = ["make", "test", *settings, "JOBS=1", "PROCESS_JOBS=1", f"MAKE=make {' '.join(left_out)}"]
@@ -88,6 +90,11 @@ def test_a_failed_phase_hides_no_other_and_its_tests_are_named_at_the_end(tmp_pa
     ending = done.stdout[done.stdout.index("\n\noldest-") :]
     assert done.returncode != 0
     assert sorted(re.findall(r"^FAILED tests/test_it.py::(\w+)", ending, re.M)) == ["test_timed", "test_wrong"]
+    last = [line for line in done.stdout.splitlines() if not line.startswith("make")][-2:]
+    assert last[0] == "oldest-idle: FAILED tests/test_it.py::test_wrong: assert 0"
+    assert last[1].startswith("oldest-processes: FAILED tests/test_it.py::test_timed: AssertionError: a promise broke")
+    (kept,) = (tmp_path / "build/phases/failed/oldest-processes").iterdir()
+    assert (kept / "events.jsonl").read_text() == "an abort" and "an abort" in (kept / "report.txt").read_text()
     assert dict(re.findall(r"^(\S+) +(\w+) +\d+ s +[\d.]+ core-minutes$", ending, re.M)) == {
         "ruff-check": "FAILED",
         "ruff-format": "FAILED",
@@ -131,6 +138,44 @@ def test_in_ci_each_worker_begins_with_its_lane_and_every_test_runs_once(tmp_pat
         subprocess.run([*command, "--lane", "1/3"], cwd=tmp_path, env=environment, check=True)
         lane = (tmp_path / "master").read_text().splitlines()
         assert ran["gw1"][: len(lane)] == lane == [line for line in ran["gw1"] if line.startswith("own")]
+
+
+@pytest.mark.needs("unshare", "process and time namespaces")
+def test_each_worker_has_process_ids_of_its_own(tmp_path):
+    (tmp_path / "test_it.py").write_text(
+        "import os, psutil\ndef test(worker_id):\n    assert psutil.pids() == [1, os.getpid()]\n"
+        "    os.symlink(os.readlink('/proc/self/ns/pid'), worker_id)"
+    )
+    command = [sys.executable, "-m", "pytest", "-p", "tests.support.isolation", "-n", "2", "--dist", "each"]
+    environment = {"PYTHONPATH": str(ROOT), "PATH": os.environ["PATH"], "PYTEST_DEBUG_TEMPROOT": str(tmp_path)}
+    subprocess.run(command, cwd=tmp_path, env=environment, check=True)
+    assert len({os.readlink(path) for path in (tmp_path / "gw0", tmp_path / "gw1", "/proc/self/ns/pid")}) == 3
+
+
+LIMITED_TESTS = """
+import time
+from tests.support import processor_time
+
+def test_sleeps():
+    time.sleep(600)
+
+def test_computes():
+    while True:
+        pass
+
+def test_waits_for_a_core(monkeypatch):
+    monkeypatch.setattr(processor_time, "queued_s", lambda _: {"thread": time.monotonic()})
+    time.sleep(3)
+"""
+
+
+def test_a_test_that_only_computes_is_not_charged_for_the_time_that_it_waits_for_a_core(tmp_path):
+    (tmp_path / "test_it.py").write_text(LIMITED_TESTS)
+    command = [sys.executable, "-m", "pytest", "-p", "tests.support.processor_time", "--timeout", "2"]
+    environment = {"PYTHONPATH": str(ROOT), "PYTEST_DEBUG_TEMPROOT": str(tmp_path)}
+    said = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True).stdout
+    assert re.findall(r"^FAILED test_it.py::(\w+) - Failed: Timeout", said, re.M) == ["test_sleeps", "test_computes"]
+    assert "2 failed, 1 passed" in said
 
 
 def test_durations_follow_the_last_reports_and_the_tests_that_exist(tmp_path, monkeypatch):

@@ -1,6 +1,7 @@
 """Shows the open bugs of docs/limits.md that have no neighbours. A fixed one gets an ordinary test instead."""
 
 import os
+import re
 import sys
 from pathlib import Path
 from unittest.mock import Mock
@@ -52,7 +53,8 @@ def test_a_gpu_that_computes_slowly_is_named(tmp_path):
         Command("agent", *common, "--machine", "late", run_dir=run_dir, prefix=prefix),
     ):
         eventually(lambda: len(run.events("step")) > 60)
-        assert "late" in str(run.events("slow"))
+        reasons = [event["reason"] for event in run.events("slow") if event["host"] == "late"]
+        assert any(float(seconds) >= 0.25 for seconds in re.findall(r"([\d.]+) s a step, against", str(reasons)))
 
 
 @pytest.mark.xfail(reason="a known issue", strict=True, raises=AssertionError)

@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from meshcut.runtime import read_events
+from tests.support import processes
 
 JOB = Path(__file__).with_name("job.py")
 STEPS = 600
@@ -33,7 +34,7 @@ class Command(contextlib.AbstractContextManager):
         self.run_dir = run_dir
         self._stdout, self._stderr = tempfile.TemporaryFile("a+"), tempfile.TemporaryFile("a+")  # noqa: SIM115
         command = [*prefix, sys.executable, "-m", "meshcut.cli", *map(str, arguments), "--run-dir", str(run_dir)]
-        self.process = psutil.Popen(command, stdout=self._stdout, stderr=self._stderr, stdin=subprocess.DEVNULL)
+        self.process = processes.Popen(command, stdout=self._stdout, stderr=self._stderr, stdin=subprocess.DEVNULL)
 
     def __exit__(self, *_) -> None:
         self.kill_all()
@@ -50,10 +51,7 @@ class Command(contextlib.AbstractContextManager):
         return [self.process, *self.process.children(recursive=True)]
 
     def kill_all(self) -> None:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            for process in self.family():
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.kill()
+        processes.kill_all(processes.family_of(self.process))
         self.process.wait()
 
     def wait(self) -> int:

@@ -30,6 +30,13 @@ def run(tmp_path, slowly, hurry, undisturbed):
         assert command.result()["state_digest"] == undisturbed["state_digest"]
 
 
+def loader_of(run) -> psutil.Process:
+    """Start times count in hundredths of a second and ids come round, so neither tells it from the first worker."""
+    workers = {event["pid"] for event in run.events("worker_started")}
+    server = psutil.Process(run.pid("worker_started", rank=0)).parent()
+    return min((child for child in server.children() if child.pid not in workers), key=psutil.Process.create_time)
+
+
 def strike(pid: int, number: int) -> float:
     struck_at = time.time()
     os.kill(pid, number)
@@ -119,8 +126,7 @@ def test_a_worker_that_hangs_while_its_heartbeats_go_on_is_replaced(run):
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_losing_the_batch_loader_aborts_nothing(run, number):
-    server = psutil.Process(run.pid("worker_started", rank=0)).parent()
-    loader = min(server.children(), key=lambda child: (child.create_time(), child.pid))
+    loader = loader_of(run)
     strike(loader.pid, number)
     eventually(lambda: is_gone(loader))
     run.await_event("commit", time.time() + 1)
@@ -185,8 +191,7 @@ def test_the_decoder_ends_the_same_after_faults_at_random_moments(tmp_path):
 
 def test_a_paused_batch_loader_that_is_woken_along_with_the_whole_run_is_kept(run):
     """Signals do not nest: one SIGCONT ends the loader's own pause too, which was then only a brief one."""
-    server = psutil.Process(run.pid("worker_started", rank=0)).parent()
-    loader = min(server.children(), key=lambda child: (child.create_time(), child.pid))
+    loader = loader_of(run)
     strike(loader.pid, signal.SIGSTOP)
     for process in (family := run.family()):
         process.suspend()

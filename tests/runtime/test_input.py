@@ -12,6 +12,7 @@ import pytest
 from meshcut.rpc import Address, Secret
 from tests.runtime.commands import JOB, Command, eventually, files_of, is_gone, train
 from tests.support.ports import free_ports
+from tests.support.processes import kill_all
 
 pytestmark = pytest.mark.processes
 
@@ -168,9 +169,7 @@ def test_what_build_has_started_ends_with_a_command_that_is_killed_before_build_
         try:
             eventually(lambda: all(map(is_gone, family)), 60)
         finally:
-            for process in family:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.kill()
+            kill_all(family)
 
 
 def test_a_command_leaves_alone_the_children_that_it_inherits_from_a_shell():

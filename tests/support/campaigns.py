@@ -11,11 +11,13 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterable, Iterator
-from multiprocessing.connection import Connection
+from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import psutil
+
+from tests.support.processes import computed_s, queued_s
 
 PATIENCE = 4
 """A process that computes too little to reach its limit, as in a deadlock, is killed after this many times as long."""
@@ -74,16 +76,13 @@ def _run_item(process: psutil.Process, connection: Connection, item: Any, limit_
 
 
 def _answers(process: psutil.Process, connection: Connection, limit_s: float) -> bool:
-    def computed_s() -> float:
-        total_s = 0.0
-        with contextlib.suppress(psutil.Error):
-            for each in [process, *process.children(recursive=True)]:
-                total_s += sum(each.cpu_times()[:4])
-        return total_s
-
-    began_s, deadline = computed_s(), time.monotonic() + PATIENCE * limit_s
+    """The time that its busiest thread has waited for a core does not count towards its patience."""
+    began_s, began_at, queued = computed_s(process), time.monotonic(), queued_s(process)
+    starved_s = 0.0
     while not connection.poll(limit_s / 20):
-        if computed_s() - began_s > limit_s or time.monotonic() > deadline:
+        earlier, queued = queued, queued_s(process)
+        starved_s += max((seconds - earlier.get(thread, 0.0) for thread, seconds in queued.items()), default=0.0)
+        if computed_s(process) - began_s > limit_s or time.monotonic() - began_at - starved_s > PATIENCE * limit_s:
             return False
     return True
 
@@ -99,7 +98,7 @@ def _process(task: Task) -> Iterator[tuple[psutil.Process, Connection]]:
         yield psutil.Process(process.pid), ours
     finally:
         ours.close()
-        process.join(5)
+        wait([process.sentinel], 5)  # Until it is waited for, its id can go to no other group.
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)  # With its compilers and workers.
         process.kill()

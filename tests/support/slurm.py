@@ -13,6 +13,7 @@ import psutil
 
 from tests.runtime.commands import eventually, is_gone
 from tests.support.ports import free_ports
+from tests.support.processes import all_processes, kill_all
 
 CONFIG = """\
 ClusterName=trial
@@ -68,7 +69,7 @@ class TrialSlurm(contextlib.AbstractContextManager):
 
     def processes(self):
         """Job steps detach from slurmd, so they are recognised by this cluster's own files."""
-        return [one for one in psutil.process_iter() if self._owns(one)]
+        return [one for one in all_processes() if self._owns(one)]
 
     def _owns(self, process):
         with contextlib.suppress(psutil.Error):
@@ -114,10 +115,7 @@ class TrialSlurm(contextlib.AbstractContextManager):
 
     def _kill_the_rest(self):
         """Returns those that it found. One of them may have started another meanwhile."""
-        found = self.processes()
-        for process in found:
-            with contextlib.suppress(psutil.Error):
-                process.kill()
+        kill_all(found := self.processes())
         return found
 
     def __exit__(self, *_):
