@@ -69,3 +69,34 @@ We found none that is both large and safe to remove, so CI's time is as it was.
 - The profile of the idle queue is flat: half is Python, and 30% is XLA's compiler. Collecting garbage is 3%. The dearest file is the stand-in for Hopper's kernels, at about 5% of the queue.
 - One test in 16 starts XLA's compiler again, because an idle one ends after 5 s. Keeping them could save an estimated 3% of CI, but each holds memory in each of 40 workers.
 - A three-step command still takes 7 core-seconds, spread over the imports of many processes.
+
+## Ids that come round
+
+The guess about stale ids was right. An independent test measured 1,050 new ids a second under the suite, so 32,768 of them last 31 s, and it [forced three of the failures](bugs/tests_follow_reused_process_ids.md).
+
+| Option | Why or why not |
+|---|---|
+| Mend each use of a bare id | The tests have about 150 uses. Two rounds of such mending were each followed by another death |
+| Raise `kernel.pid_max` | It changes the user's machine |
+| A PID namespace for each test | A process cannot enter one, so each test would need a new process and its collection |
+| **A PID namespace for each of pytest's workers** | Chosen, through the interpreter that xdist starts. No test can see another worker's process. Since Linux 6.14 a new namespace also has 4 million ids, and before that its own 32,768 last about 40 times longer |
+| Two cores of its own for each worker of the timed queue | Not tried yet. A timed test averages 1.2 cores but starts up to dozens of processes at once, and several of Meshcut's choices follow the number of cores |
+
+Without root there is no namespace, so the shared helpers follow processes by pidfd.
+
+## The other tests that could fail now and then
+
+| Test | Now |
+|---|---|
+| Scenarios that kill the leader on local disks | [The judge is corrected](bugs/judge_takes_a_successors_report_for_a_second_history.md) |
+| Tests that count coordinators or agents | [A service that imports is waited for](bugs/agent_on_a_slow_file_system_is_killed_for_ever_in_silence.md) |
+| `test_workers_outlive_aborts` | [The gate is mended](bugs/gate_that_closes_as_its_last_caller_leaves_costs_a_jax_worker.md) |
+| `test_a_gpu_that_computes_slowly_is_named` | Only an event that names the 0.3 s which the test adds counts as the bug's end |
+| `test_a_setting_that_shows_only_in_a_late_batch_is_refused` | [The product no longer depends on the load](bugs/late_batches_are_compared_by_the_clock.md) |
+| `test_losing_the_batch_loader_aborts_nothing` | It took the child with the lowest start time and id for the loader. That is a worker if both start within 10 ms and the ids wrap between them. It now leaves out the workers. That this caused its one failure is a guess |
+| Tests that only compute, and the fuzzers' campaigns | The wait for a core no longer counts towards their limits |
+| Tests with Hypothesis | They draw the same examples everywhere |
+| test_placement.py | Its limits are already in processor time |
+| `await_aborts`, the judge of slow machines, and the minute of a store that never answers | Unchanged. These limits are promises |
+
+The tests of one suite still share one cache of plans, which starts empty. A cache for each test would compile the common job about a thousand times.
