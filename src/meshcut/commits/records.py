@@ -326,9 +326,13 @@ class Retained(msgspec.Struct, frozen=True):
     """The bases of `latest`, which the next commit may use too."""
     is_confirmed: bool = True
     """On local disks, whether the entry of `latest` is known to have its copies. If not, losing etcd may undo it."""
+    gaps: tuple[tuple[Save, Save], ...] = ()
+    """Pairs of commits of which one followed the other. No commit names a save between them."""
 
     def is_garbage(self, save: Save) -> bool:
-        """Returns whether a save is a retired commit, or was left uncommitted by a generation that has ended."""
+        """Returns whether a save is a retired commit, or was passed over by a later commit or generation."""
+        if any(before < save < after for before, after in self.gaps):  # Even at a step that is kept for good.
+            return True
         if save in self.protected or any(series.includes(save) for series in self.milestones):
             return False
         if self.oldest is not None and save < self.oldest:

@@ -94,7 +94,7 @@ class End(msgspec.Struct, frozen=True, tag="end"):
 
 
 class Retirement(msgspec.Struct, frozen=True, tag="retire"):
-    """The body of an entry that gives up one of the `older` commits, to make room on a full disk."""
+    """The body of an entry that gives up a commit, to make room on a full disk."""
 
     step: int
 
@@ -139,6 +139,8 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     bars: tuple[Bar, ...] = ()
     ended_at: int | None = None
     """The latest `End`, unless a coordinator has taken the lead since."""
+    gaps: tuple[tuple[Save, Save], ...] = ()
+    """The last two commits, and the latest few pairs of commits between which a generation ended."""
 
 
 Body = (

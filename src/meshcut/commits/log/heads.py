@@ -6,6 +6,8 @@ from meshcut.commits.log.entries import Head
 from meshcut.commits.log.retention import MAX_BASES
 from meshcut.commits.records import Retained, Save
 
+MAX_GAPS = 16
+
 
 def retained(head: Head) -> Retained:
     """Returns the summary that tells which saves are garbage."""
@@ -17,7 +19,15 @@ def retained(head: Head) -> Retained:
         milestones=head.milestones,
         new_base=head.latest if len(head.latest_bases) < MAX_BASES else None,
         latest_bases=head.latest_bases,
+        gaps=head.gaps,
     )
+
+
+def gaps_after(head: Head, commit: Save, oldest: Save) -> tuple[tuple[Save, Save], ...]:
+    """Returns the `Head.gaps` once a commit is added. They tell a machine that was away which saves came to nothing."""
+    between_generations = [(before, after) for before, after in head.gaps if before.generation != after.generation]
+    gaps = [*between_generations, (head.latest, commit)] if head.latest else []
+    return tuple(gap for gap in gaps[-MAX_GAPS:] if gap[1] > oldest)
 
 
 def set_aside(head: Head) -> list[tuple[int, Save]]:

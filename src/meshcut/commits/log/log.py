@@ -251,6 +251,7 @@ class CommitLog(LogReader):
             oldest_commit = self._oldest_after(commit, keep)
             oldest = oldest_commit.save if oldest_commit else self._head.oldest or commit.save
             head = replace(self._head, latest_at=self._length, latest=commit.save, oldest=oldest)
+            head = replace(head, gaps=heads.gaps_after(self._head, commit.save, oldest))
             if keep is not None and keep_every and keep_every != self._kept_every:
                 head = replace(head, protected=tuple(sorted({*head.protected, *self._unkept_multiples(keep_every)})))
             if keep is not None:
@@ -265,8 +266,8 @@ class CommitLog(LogReader):
 
         self._append(entry)
         self._kept_every = None if keep is None else keep_every
-        if self._head.older and isinstance(self._entry_store, FileLog):
-            self._entry_store.reserve()  # Giving one of those up takes an entry.
+        if older and isinstance(self._entry_store, FileLog):
+            self._entry_store.reserve()  # Giving a commit up takes an entry.
         if keep is not None:
             self._compact()
         return commit
@@ -294,6 +295,21 @@ class CommitLog(LogReader):
 
         self._append(entry)
         return retired
+
+    def retire_recent(self, keep: int, keep_every: int | None) -> Save | None:
+        """Gives up the oldest of the recent commits if there are over `keep`, and returns it."""
+        window = self._recent_commits()
+        if len(window) <= keep or self.has_proposal:
+            return None
+        (_, retired), (_, oldest) = window[0], window[1]
+
+        def entry() -> tuple[Head, Body]:
+            protected = {*self._head.protected, *(self._unkept_multiples(keep_every) if keep_every else ())}
+            head = replace(self._head, oldest=oldest.save, protected=tuple(sorted(protected)))
+            return self._with_bases(head, oldest), entries.Retirement(retired.step)
+
+        self._append(entry)
+        return retired.save
 
     def _rewrite_damaged_records(self, run: Run) -> tuple[tuple[int, int], ...]:
         """Appends the placement and the run's record if the store has lost them, and returns `Head.rewritten`."""

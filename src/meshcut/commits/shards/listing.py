@@ -42,7 +42,10 @@ class Listing:
     def take_garbage(self, retained: Retained) -> list[Save]:
         """Returns the saves that are garbage, and forgets them. Any that stays is found by the next listing."""
         with self._lock:
-            saves, latest = self._saves, retained.latest
+            saves, latest, passed_over = self._saves, retained.latest, list[Save]()
+            for before, after in retained.gaps:
+                between = slice(bisect.bisect_right(saves, before), bisect.bisect_left(saves, after))
+                passed_over, saves[between] = passed_over + saves[between], []
             recent_from = bisect.bisect_left(saves, retained.oldest) if retained.oldest else 0
             open_from = max(bisect.bisect_right(saves, latest), recent_from) if latest else recent_from
             older, later = saves[:recent_from], saves[open_from:]
@@ -50,7 +53,7 @@ class Listing:
             new = [latest] if latest and latest not in saves[max(open_from - 1, 0) : open_from] else []
             saves[open_from:] = new + [save for save in later if not retained.is_garbage(save)]
             saves[:recent_from] = [save for save in older if save in retained.protected]  # Milestones stay for good.
-            return garbage
+            return garbage + passed_over
 
 
 def saves_among(names: list[str]) -> list[Save]:

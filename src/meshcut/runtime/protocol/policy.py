@@ -49,6 +49,11 @@ class Policy(msgspec.Struct, frozen=True):
         """How many recent commits the run keeps, with None for all, and how many older ones."""
         return (RECENT_COMMITS, OLDER_COMMITS) if self.keep == "auto" else (self.keep, 0)
 
+    @property
+    def fewest_kept(self) -> int | None:
+        """How many recent commits stay even if no save fits beside them, with None for all."""
+        return 1 if self.keep == "auto" else self.keep
+
     def describe(self, field: str) -> str:
         """Returns a field as the flag that would set it, such as "--keep 0"."""
         value = getattr(self, field)

@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from meshcut.commits import (
     Retained,
     Save,
     SaveFailed,
+    Shards,
     WrongDirectory,
     last_seen,
 )
@@ -37,6 +39,8 @@ LAST_COPIES_PATIENCE_S = 2.0
 PROGRESS_EVERY_S = 0.5
 TRIES_OF_A_BASE = 10
 """A save whose base cannot be read this often is made again, since one bad sector must not stop all commits."""
+
+T = TypeVar("T")
 
 
 class LogKeeper:
@@ -119,6 +123,10 @@ class LogKeeper:
     def discard(self, save: Save) -> None:
         """Starts deleting a save that has failed."""
         self._cleanup_thread.submit(self._shards.discard, save)
+
+    async def after_cleanup(self, look: Callable[[Shards], T]) -> T:
+        """Looks at the shards once the deletions that have been started are done."""
+        return await asyncio.get_running_loop().run_in_executor(self._cleanup_thread, look, self._shards)
 
     async def close(self) -> None:
         """Waits for the deletions that have been started, and briefly for the last copies of the log."""

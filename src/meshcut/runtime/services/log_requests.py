@@ -90,10 +90,12 @@ def answer(
         case s.RecordBars(bars):
             log.record_bars(bars)
             return s.BarsRecorded(_state_of(log), tuple(sorted(commit.step for commit, _ in log.intact_commits())))
-        case s.MakeRoom():
+        case s.MakeRoom(may_retire_recent):
             retired = None
             with contextlib.suppress(LogUnavailable, SaveFailed):  # Waiting for the log would hold up the steps.
-                retired = log.retire_older()
+                retired, policy = log.retire_older(), Policy.of(log.run)
+                if not retired and may_retire_recent and policy.fewest_kept:
+                    retired = log.retire_recent(policy.fewest_kept, policy.keep_every)
             return s.RoomMade(retired, _state_of(log))
         case s.RollBack():
             log.roll_back()

@@ -253,6 +253,9 @@ class RecordBars(Effect, frozen=True):
 class MakeRoom(Effect, frozen=True):
     """Give up a commit that is only kept for its age, since a disk is full. If the log is full too, nothing is."""
 
+    may_retire_recent: bool = False
+    """Whether, failing that, a recent commit that `--keep` does not ask for may go."""
+
 
 class RollBack(Effect, frozen=True):
     """Carry out the rollback that the log proposes, which gives up the later commits."""
