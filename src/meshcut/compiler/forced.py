@@ -98,7 +98,7 @@ def start_build(planned: PlannedFunction, like: Bundle) -> Callable[[], Compiled
 
     def finish() -> Compiled:
         with own_settings(planned.function.settings):
-            functions, bundle, _ = builder.build_planned({"call": planned})
+            functions, bundle = builder.build_planned({"call": planned})
         return Compiled(bundle, b"", None, partial(dict, functions))
 
     with own_settings(planned.function.settings):
