@@ -77,23 +77,50 @@ class Program:
         }
 
     def _choose_leaves(self, recorder: Recorder, evaluated: list[Recorded]) -> None:
-        """Leaves out of the state what no later step reads, such as gradients that the next step begins by zeroing."""
+        """Leaves out of the state what nothing reads and any step makes anew, such as gradients that it will zero."""
         self._sources = {value.call: key[:2] for key, value in recorder.inputs.items()}
         results, reached = self._results, set[Call]()
         kept = {name for name in self._leaves.values() if name.startswith(_ALWAYS_KEPT)} | recorder.always_kept
-        new = kept | ({name for each in self._of_all_shapes for name in each} - set(self._leaves.values()))
-        waiting = [value for each in evaluated for value in each.values]
-        waiting += [each[name] for each in self._of_all_shapes for name in new if name in each]
-        while calls := calls_behind(waiting, reached.__contains__):
-            reached.update(calls)
-            kept |= (new := {self._leaves[call] for call in calls if call in self._leaves})
-            waiting = [each[name] for each in self._of_all_shapes for name in sorted(new) if name in each]
+
+        def keep(names: Collection[str], waiting: Collection[Value] = ()) -> None:
+            while calls := calls_behind([*waiting, *self._next_values(names)], reached.__contains__):
+                reached.update(calls)
+                kept.update(names := {self._leaves[call] for call in calls if call in self._leaves})
+
+        reported = {name for each in self._of_all_shapes for name in each} - set(self._leaves.values())
+        keep(kept | reported, [value for each in evaluated for value in each.values])
+        kept |= (lasting := self._building_on_themselves(set(self._leaves.values()) - kept, reached))
+        keep(lasting)
         self._dropped = dropped = set(self._leaves.values()) - kept
         self._leaves = {call: name for call, name in self._leaves.items() if name in kept}
         self._results = {name: value for name, value in results.items() if name not in dropped}
         metrics = [x for name, x in results.items() if name.startswith(_METRIC) and PRINTED not in name]
         self._checks = [name for name in results if name.startswith("checks/")]
         self._checks += [_TOO_LARGE] * any(_is_narrowed_integer(each.dtype) for each in metrics)
+
+    def _next_values(self, names: Collection[str]) -> list[Value]:
+        return [step[name] for step in self._of_all_shapes for name in sorted(names) if name in step]
+
+    def _building_on_themselves(self, unread: set[str], reached: set[Call]) -> set[str]:
+        """Returns the leaves that carry history, as an average does, so that no later step could make them again.
+
+        They are what is left once those have been peeled off whose next value needs none of the others.
+        """
+        changed = {x for x in unread for value in self._next_values([x]) if self._leaves.get(value.call) != x}
+        left, calls = changed - {STATE_OF_PYTHON}, calls_behind(self._next_values(changed), reached.__contains__)
+        while True:
+            needing = set[Call]()
+            for call in calls:
+                if self._leaves.get(call) in left or any(each.call in needing for each in call.operands):
+                    needing.add(call)
+            if not (peeled := {x for x in left if needing.isdisjoint(y.call for y in self._next_values([x]))}):
+                return left
+            left -= peeled
+
+    @property
+    def left_out(self) -> list[str]:
+        """The variables that hold a tensor or a changing number after a step, and are no part of the state."""
+        return sorted(x.removeprefix("kept/") for x in self._dropped - {STATE_OF_PYTHON} if x.startswith("kept/"))
 
     def reshaped(self, run: RecordedRun, number: int, function: str, saved: Collection[str]) -> "Program":
         """Returns what `sharing_counters` does, with one function from recordings for other shapes of its batch."""
