@@ -211,9 +211,9 @@ def recurrent_state_between_steps():
 
 
 @case
-def large_sparse_table():
+def large_table():
     def model():
-        return nn.Sequential(nn.Embedding(30_001, 10, sparse=True), nn.GRU(10, 10, batch_first=True))
+        return nn.Sequential(nn.Embedding(30_001, 10), nn.GRU(10, 10, batch_first=True))
 
     return usual(model, lambda model, b: F.mse_loss(model(b["ids"] * 1300)[0], b["x"]), partial(torch.optim.Adagrad))
 

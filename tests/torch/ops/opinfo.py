@@ -130,7 +130,7 @@ def difference(result, expected, compares_values):
         return f"{result.dtype}{list(result.shape)} in place of {expected.dtype}{list(expected.shape)}"
     if not compares_values or not expected.numel():
         return None
-    expected = expected.detach().to_dense().resolve_conj()  # The gradient of a table with sparse=True is kept dense.
+    expected = expected.detach().resolve_conj()
     rtol = TOLERANCES.get(expected.dtype, 1e-4) if expected.is_floating_point() or expected.is_complex() else 0
     typical = max(1.0, float(expected.abs().double().nan_to_num(0, 0, 0).median())) if rtol else 0
     try:

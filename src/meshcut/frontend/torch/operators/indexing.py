@@ -119,7 +119,7 @@ def index_reduce(x: Array, dim: int, index: Array, source: Array, reduce: str, i
 
 @translation("embedding")
 def embedding(table: Array, ids: Array, padding_idx: int = -1, by_frequency: bool = False, sparse: bool = False) -> Any:
-    unsupported_if(sparse, "gradients cannot be sparse here, so call torch.nn.functional's form of it")
+    unsupported_if(sparse, "gradients cannot be sparse, so pass sparse=False")
     return table.at[positions(ids, table.shape[0])].get(**_CLIP) if table.size else 0
 
 

@@ -26,7 +26,6 @@ from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.subscripts import subscript
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor, is_unknown_scalar
 from meshcut.frontend.torch.tracing import devices, fused
-from meshcut.frontend.torch.tracing.sparse_lookups import ASKING_FOR_KIND, SparseLookups
 
 
 class Knowledge(Protocol):
@@ -69,13 +68,11 @@ class Functions(devices.OnCpu):
     def __init__(self, knowledge: Knowledge) -> None:
         super().__init__()
         self._knowledge = knowledge
-        self._sparse = SparseLookups()
         self._patches: list[contextlib.ExitStack] = []
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
             if not self._patches:  # It is entered again around a backward pass.
-                stack.enter_context(self._sparse.with_lazy_adagrad())
                 stack.enter_context(fused.rounding_once())
                 stack.enter_context(mock.patch.object(torch.UntypedStorage, "data_ptr", _address))
             self._patches.append(stack.pop_all())
@@ -88,8 +85,6 @@ class Functions(devices.OnCpu):
 
     def call(self, function: Callable[..., Any], name: str, args: Any, kwargs: dict[str, Any]) -> Any:
         if name == "__get__":
-            if function in ASKING_FOR_KIND:
-                self._sparse.check_question(*args)
             return function(*args)
         if Masked in map(type, (*args, *kwargs.values())):
             with self:
@@ -134,8 +129,6 @@ class Functions(devices.OnCpu):
             args, kwargs = (), {key: torch.as_tensor(x) if key.endswith("_lengths") else x for key, x in kwargs.items()}
         elif name.startswith("scaled_dot_product_attention"):
             return scaled_dot_product_attention(*args, **kwargs)
-        elif name in ("embedding", "embedding_bag") and kwargs.get("sparse"):
-            kwargs = self._sparse.made_dense(args[1], kwargs)
         elif name in RECURRENT and not kwargs:
             return recurrent(function, name, *args)
         if name.startswith("_foreach_"):

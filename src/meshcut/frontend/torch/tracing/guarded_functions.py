@@ -20,7 +20,7 @@ from meshcut.frontend.torch.tracing.devices import OnCpu
 from meshcut.frontend.torch.tracing.functions import Functions
 from meshcut.project.own_code import is_users_file
 
-_QUESTIONS = {getattr(torch.Tensor, name).__get__ for name in "shape dtype ndim grad requires_grad".split()}  # noqa: SIM905
+_QUESTIONS = {getattr(torch.Tensor, name).__get__ for name in "shape dtype ndim grad is_sparse requires_grad".split()}  # noqa: SIM905
 _QUESTIONS |= {torch.Tensor.size, torch.Tensor.dim, torch.Tensor.numel, torch.is_complex, torch.is_floating_point}
 """These are over half of a step's calls, and no mode has anything to add to their answers."""
 
