@@ -64,6 +64,10 @@ The cost is that a step which masks its own metric rightly is not padded either.
 [That proof](padding.md) was sound for the shapes that it saw, but trainers could afford it only for two widths of each length, and took the rest on trust. It also added 1,000 lines to a front end that was not to grow.
 It was never released. [The patch](additions/padding.patch) puts it back, with its tests.
 
+## Tables with `sparse=True` were taken out
+
+0.3.0 refuses them, and no fix needs them. [The patch](additions/sparse-tables.patch) gives such a table a dense gradient under SGD and Adagrad, with its tests. It was never released.
+
 ## What it costs
 
 A new shape is a trace, a plan and a compilation. Loaders run only a few batches ahead, so for a large model the workers wait for most of that.
