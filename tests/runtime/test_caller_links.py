@@ -3,15 +3,21 @@
 import asyncio
 import contextlib
 import os
+import socket
 from pathlib import Path
+from unittest.mock import Mock
 
 from meshcut import rpc
-from meshcut.runtime.config import AgentSetup
+from meshcut.rpc import bulk
+from meshcut.runtime.config import AgentSetup, Hello
 from meshcut.runtime.loader.parcels import order_header
 from meshcut.runtime.protocol import Timing
-from meshcut.runtime.protocol.calls import Attending, Order, OrderArrived, Piece
-from meshcut.runtime.services.caller_links import OrderDesk
+from meshcut.runtime.protocol.caller import Call
+from meshcut.runtime.protocol.calls import Attending, LargeResults, Order, OrderArrived, Piece, Standing, Wishes
+from meshcut.runtime.services.caller import CallerService
+from meshcut.runtime.services.caller_links import OrderDesk, _send_large
 from meshcut.runtime.services.event_loop import EventLoop
+from meshcut.system.descriptors import memory_file
 
 
 async def play_the_caller() -> None:
@@ -52,3 +58,27 @@ async def play_the_caller() -> None:
 
 def test_an_order_arrives_whole_and_its_results_are_kept_until_the_next():
     asyncio.run(asyncio.wait_for(play_the_caller(), 240))
+
+
+async def answer_beside_a_replaced_machine(caller: CallerService, address: rpc.Address, secret: rpc.Secret) -> None:
+    leader, spare, replaced = [await rpc.connect(address, secret, Piece | Wishes) for _ in range(3)]
+    leader.send(Hello())
+    leader.send(Standing(generation=2, workers=1, finished=0, committed=0))
+    spare.send(Attending(2, (0,)))
+    replies = caller.ask(Call([], "f"))
+    order = (await spare.receive()).order
+    replaced.send(Attending(1, (0,)))
+    while len(caller.machine._agents) < 2:
+        await asyncio.sleep(0.01)
+    os.write(file := memory_file("results"), b"large")
+    await asyncio.to_thread(_send_large, address, secret, LargeResults((0,), order, 5, bulk.new_key()), file, 0)
+    reply = await asyncio.to_thread(replies.get, timeout=60)
+    assert [bytes(each) for each in reply.results.values()] == [b"large"]
+
+
+def test_large_results_arrive_although_a_replaced_machine_still_reports_their_ranks():
+    secret, parcels = rpc.Secret.generate(), Mock(**{"of.return_value.arguments.blocks.return_value": []})
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = rpc.Address(*listener.getsockname())
+        with contextlib.closing(CallerService(listener, secret, parcels)) as caller:
+            asyncio.run(asyncio.wait_for(answer_beside_a_replaced_machine(caller, address, secret), 240))

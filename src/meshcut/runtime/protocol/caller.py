@@ -116,6 +116,13 @@ class Caller:
         is_new, self._agents[link] = self._agents.get(link) != attending, attending
         return self._send_order([link]) if is_new else []
 
+    def link_of(self, attending: Attending) -> Any:
+        """Returns the newest connection of the agent that has these ranks in this generation, or None.
+
+        A machine that has been replaced goes on reporting the ranks that it had.
+        """
+        return next((link for link, each in reversed(self._agents.items()) if each == attending), None)
+
     def lose_agent(self, link: Any) -> None:
         """Forgets a connection that has closed."""
         self._agents.pop(link, None)

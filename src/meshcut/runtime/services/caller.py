@@ -47,8 +47,6 @@ class CallerService:
         self._leader: rpc.Channel | None = None
         self._waiting: deque[Replies] = deque()
         self._failure: BaseException | None = None
-        self._agents: dict[tuple[int, ...], rpc.Channel] = {}
-        """The latest connection of the agent with these ranks."""
         self._sending: dict[rpc.Channel, asyncio.Task[None]] = {}
         # A forked child would share an epoll instance, and unregister this process's sockets when it cleans up.
         self._loop = asyncio.SelectorEventLoop(selectors.PollSelector())
@@ -109,7 +107,6 @@ class CallerService:
                     case LargeResults():
                         return await self._receive_large(channel, message)
                     case Attending():
-                        self._agents[message.ranks] = channel
                         self._perform(self.machine.hear_agent(channel, message))
                     case Piece(order, data, is_first, is_last):
                         results = bytearray() if is_first else results
@@ -128,7 +125,7 @@ class CallerService:
 
         Leaves of the state count at once, as a future, so that the workers can write the next while these travel.
         """
-        if not (link := self._agents.get(results.ranks)):
+        if not (link := self.machine.link_of(Attending(results.order.generation, results.ranks))):
             return
         try:
             data: Any = in_background(partial(receive_large, channel.detach(), results), "receive-results")
