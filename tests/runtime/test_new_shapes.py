@@ -5,6 +5,7 @@ from pathlib import Path
 
 import jax
 import jax.numpy as jnp
+import msgspec
 import numpy as np
 import psutil
 import pytest
@@ -12,6 +13,7 @@ import pytest
 import meshcut
 from meshcut.backends import additions
 from meshcut.commits import read_saved
+from meshcut.compiler.additions import compile_addition
 from meshcut.runtime import read_events
 from tests.runtime.commands import eventually, train
 from tests.runtime.ragged_job import build
@@ -79,6 +81,46 @@ def test_a_resume_refuses_a_step_that_has_changed_only_for_a_later_shape(tmp_pat
         run.result()
     with command(6, "--set", "modulus=5") as run:
         run.result()
+
+
+AFTER_A_DECLARED_CHANGE = """
+import numpy as np, meshcut
+def build(mesh, scale="1"):
+    batch = lambda n: np.ones((2 if n < 2 else 4, 16 if n % 4 == 3 else 8), np.int32)
+    step = lambda total, x: (total + x.sum() * (int(scale) if x.shape[1] > 8 else 1), {})
+    return meshcut.Job(mesh, lambda key: np.int32(0), batch, step, shape_changes=(2,))
+"""
+
+
+def test_a_resume_compares_the_shapes_that_came_after_a_declared_change(tmp_path):
+    (job := tmp_path / "job" / "job.py").parent.mkdir()
+    job.write_text(AFTER_A_DECLARED_CHANGE)
+    with train(tmp_path / "run", steps=5, mesh="data=1", job=job) as run:
+        run.result()
+    with train(tmp_path / "run", "--set", "scale=100", steps=9, mesh="data=1", job=job) as run:
+        assert "program: the step is not that of the run for a batch with the array [4, 16]" in run.refusal()
+    with train(tmp_path / "run", "--set", "scale=01", steps=9, mesh="data=1", job=job) as run:
+        assert run.result()["committed_step"] == 9
+
+
+def test_a_shape_that_gets_another_plan_after_a_resume_is_refused_until_that_is_allowed(tmp_path, monkeypatch):
+    def take_a_step(**options):
+        with meshcut.open(job := build({"data": 1, "model": 1}), run_dir=tmp_path, **options) as run:
+            run.step(job.batch(0)), run.step(job.batch(1))
+
+    def of_another_release(*arguments):
+        found = compile_addition(*arguments)
+        return found._replace(addition=msgspec.structs.replace(found.addition, program_hash="another"))
+
+    take_a_step()
+    monkeypatch.setattr("meshcut.runtime.launch.additions.compile_addition", of_another_release)
+    with pytest.raises(meshcut.BadInput, match=r"another plan .* --allow-change plan"):
+        take_a_step()
+    take_a_step(allow_changes=["plan"])
+    take_a_step()
+    monkeypatch.undo()
+    with pytest.raises(meshcut.BadInput, match="another plan"):
+        take_a_step()
 
 
 def test_a_loop_is_refused_such_a_step_when_its_shape_comes_again(tmp_path):

@@ -34,8 +34,8 @@ class Addition(msgspec.Struct, frozen=True, tag=True):
     effects: tuple[Effect, ...]
     program_hash: str
     """The hash of its per-device program."""
-    graph_hash: str = ""
-    """That of its trace, if a resume has to give the same. An evaluation may be edited."""
+    record: dict[str, str] = {}
+    """What a step that it takes adds to `DataRecord.steps`. An evaluation may be edited, and so has none."""
 
 
 def name_with_shapes(function: str, shapes: Iterable[Shape], is_first: bool = False) -> str:

@@ -1,6 +1,8 @@
 """Small tools for reading and editing StableHLO through MLIR's Python bindings."""
 
+import itertools
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -13,15 +15,13 @@ _BLOCK_MARK = "meshcut.block"
 
 
 def walk(root: ir.Module | ir.Operation | ir.OpView) -> list[ir.Operation]:
-    """Returns every operation under `root`. Those in one block are in program order."""
-    found = []
+    """Returns every operation under `root`. Those in one block are in program order.
 
-    def visit(op: ir.Operation) -> ir.WalkResult:
-        found.append(op)
-        return ir.WalkResult.ADVANCE
-
-    root.operation.walk(visit)
-    return found
+    MLIR's callback runs no Python, where a signal's handler could raise. MLIR would turn that into a RuntimeError.
+    """
+    found = defaultdict[ir.Operation, ir.WalkResult](itertools.repeat(ir.WalkResult.ADVANCE).__next__)
+    root.operation.walk(found.__getitem__)
+    return list(found)
 
 
 def operations(root: ir.Module | ir.Operation | ir.OpView, *names: str) -> list[ir.Operation]:
@@ -31,12 +31,12 @@ def operations(root: ir.Module | ir.Operation | ir.OpView, *names: str) -> list[
     """
     found: dict[str, list[ir.Operation]] = {name: [] for name in names}
 
-    def visit(op: ir.Operation) -> ir.WalkResult:
+    def visit(op: ir.Operation) -> None:
         if (group := found.get(op.name)) is not None:
             group.append(op)
-        return ir.WalkResult.ADVANCE
 
-    root.operation.walk(visit)
+    for op in walk(root):
+        visit(op)
     return [op for group in found.values() for op in group]
 
 

@@ -27,6 +27,7 @@ from meshcut.errors import BadInput, DoesNotFit
 from meshcut.frontend.function import TracedFunction
 from meshcut.ir.settings import own_settings
 from meshcut.passes.base import sharing_work
+from meshcut.passes.faults import with_steady_faults
 from meshcut.planner.memory_budget import QUICK
 from meshcut.system.garbage import without_garbage_collection
 
@@ -54,19 +55,22 @@ def compile_addition(name: str, function: TracedFunction, bundle: Bundle, option
     with own_settings():
         is_cached = options.cache and not bundle.has_stand_ins
         key = cache.key_for({kind: function}, platform.compiler_identity(), request) if is_cached else None
+
+    def plan() -> tuple[PlannedFunction, Executable, Bundle]:
+        with own_settings(function.settings), sharing_work():
+            if kind == "step":
+                return _search_step(function, bundle, options)
+            return *_plan_other(name, function, bundle, options, title), bundle
+
     if key and (entry := cache.load(key)):
         alone, planned = entry.bundle, None
     else:
         platform.warm_up(bundle.numerics, 1)
-        with own_settings(function.settings), sharing_work():
-            if kind == "step":
-                planned, executable, figures = _search_step(function, bundle, options)
-            else:
-                planned, executable, figures = *_plan_other(name, function, bundle, options, title), bundle
+        (planned, executable, figures), is_clean = with_steady_faults(plan)
         alone = replace(figures, functions={_ADDED: executable}, effects={}, plan_hash=planned.hash)
         if bundle.has_stand_ins:
             alone = with_stand_ins(alone, {_ADDED: planned.device_function})
-        if key:
+        if key and is_clean:
             cache.store(cache.Entry(key, alone, b""))
     addition = Addition(name, alone.functions[_ADDED], function.effects, alone.plan_hash)
     _require_no_more_groups(bundle, addition, title)

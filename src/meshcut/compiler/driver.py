@@ -37,6 +37,7 @@ from meshcut.hardware.target import Accelerator
 from meshcut.ir.settings import own_settings
 from meshcut.job import Job, JobSpec, as_target
 from meshcut.passes.base import sharing_work
+from meshcut.passes.faults import with_steady_faults
 from meshcut.sharding import Mesh
 from meshcut.system.garbage import without_garbage_collection
 
@@ -135,8 +136,8 @@ def compile_for_jax_arrays(
 
     `host_state` lists the leaves of the state whose shardings are to be chosen, since no device holds them yet.
     """
-    builder = Builder({"call": traced}, "jax", backend, {}, options.cap_bytes())
-    return _search(builder, mesh, options, True, host_state)
+    builder = partial(Builder, {"call": traced}, "jax", backend, {}, options.cap_bytes())
+    return with_steady_faults(lambda: _search(builder(), mesh, options, True, host_state))[0]
 
 
 def accelerator_of(options: Options) -> Accelerator | None:
@@ -162,8 +163,10 @@ def _compile(functions: dict[str, TracedFunction], mesh: Mesh, cap_bytes: int | 
 
     backend, numerics = backend_for(options.engine, options.target), _numerics(options)
     backend.platform.warm_up(numerics, len(functions))
-    compiled = _search(Builder(functions, options.engine, backend, numerics, cap_bytes), mesh, options)
-    if key:
+    compiled, is_clean = with_steady_faults(
+        lambda: _search(Builder(functions, options.engine, backend, numerics, cap_bytes), mesh, options)
+    )
+    if key and is_clean:
         cache.store(cache.Entry(key, compiled.bundle, compiled.plan_file))
     return compiled
 

@@ -127,7 +127,7 @@ class DataRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     places: OldPlaces = ()
     disabled: tuple[str, ...] = ()
     steps: dict[str, str] = {}
-    """The `Addition.graph_hash` of the step for each of the other shapes that it has had, by the addition's name."""
+    """What the step was for each of the other shapes that it has had (runtime/launch/shape_records.py)."""
 
     @staticmethod
     def of(chain: Chain, totals: Totals, cursors: Cursors, disabled: tuple[str, ...] = ()) -> "DataRecord":

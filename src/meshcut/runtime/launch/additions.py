@@ -35,6 +35,7 @@ from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import going_on_from
 from meshcut.job.target_devices import on_host
 from meshcut.runtime.config import FetchAddition
+from meshcut.runtime.launch.shape_records import Hashes, Where
 from meshcut.runtime.loader.additions import Refusal
 from meshcut.runtime.loader.errands import Errands
 from meshcut.runtime.loader.sets import require_weights
@@ -55,8 +56,10 @@ class PlanAdditions:
     """The additions to one of a run's plans. Only the thread that may run the job's code may make one."""
 
     def __init__(
-        self, job: Job, bundle: Bundle, plan_file: bytes, options: compiler.Options, announce: Announce
+        self, job: Job, bundle: Bundle, plan_file: bytes, options: compiler.Options, announce: Announce, part: Where
     ) -> None:
+        """`part` says which of the run's steps this plan is for."""
+        self._part = part
         self.bundle, self._plan_file, self._announce = bundle, plan_file, announce
         self.bounds: dict[str, int] = {name: getattr(bundle, name) for name in BOUNDS}
         """The worst figures that a worker can have with the additions so far."""
@@ -66,8 +69,6 @@ class PlanAdditions:
         self.reshaper = Reshaper(job, options.ignore_constraints, bundle.target.platform)
         self.recorded: dict[str, str] = {}
         """The `DataRecord.steps` that the run goes on from."""
-        self.records = False
-        """Whether its steps join those. Only the run's own plan has the job that a resume would compare."""
         self._described: dict[str, Addition] = {}
         """Each addition without its code."""
         self._encoded: dict[str, bytes] = {}
@@ -92,8 +93,8 @@ class PlanAdditions:
         try:
             if function.startswith(SET_PREFIX):
                 require_weights(self.bundle, name, self.job.evaluations[function.removeprefix(SET_PREFIX)])
-            traced, is_same = self._trace(name)
-            if not is_same:
+            traced = self._trace(name)
+            if self._earlier(name).graph not in ("", _graph_hash(traced)):
                 raise BadInput(
                     "The step is not what it was for these shapes. Undo that, or add --allow-change program."
                 )
@@ -106,39 +107,45 @@ class PlanAdditions:
         self._announce(function=function, shapes=listed, seconds=round(time.monotonic() - began_at, 3), **self.bounds)
         return self._encoded[name]
 
-    def _trace(self, name: str) -> tuple[TracedFunction, bool]:
+    def _trace(self, name: str) -> TracedFunction:
         with self.tracing():
-            traced = self.reshaper.trace(name)
-        earlier = (self.to_record(name) | self.recorded).get(name)
-        return traced, not earlier or earlier == _graph_hash(traced)
+            return self.reshaper.trace(name)
+
+    def _earlier(self, name: str) -> Hashes:
+        """Returns what the step was when it last had these shapes, in this command or an earlier one."""
+        return Hashes.parse((self.recorded | self.to_record(name)).get(self._key(name), ""))
+
+    def _key(self, name: str) -> str:
+        return self._part._replace(name=name).key
 
     def _require_as_at_start(self, function: str) -> None:
         """Refuses a function that reads something which has changed since the run began. PyTorch's has its tape."""
         if self.job.frontend.dialect or self.options.saved:
             return
         first = name_with_shapes(function, [leaf.shape for leaf in self.bundle.batch_of(function)])
-        now, stored = self._trace(first)[0].fingerprint, PlanFile.decode(self._plan_file).functions.get(function)
+        now, stored = self._trace(first).fingerprint, PlanFile.decode(self._plan_file).functions.get(function)
         if stored and now.is_exact and now.digest != stored.fingerprint:
             raise BadInput(
                 f"`{function}` no longer computes what was compiled for the first shapes. A file or a variable that it "
                 "reads has changed since then. Read that once, in `build`, or put it in the batch."
             )
 
-    def find_change(self) -> str | None:
-        """Traces the step for all the shapes that are `recorded`, and describes the first for which it differs."""
-        changed = (other_shapes(self.bundle, name) for name in self.recorded if not self._trace(name)[1])
-        return next((f"the step is not that of the run for a batch with {listed}" for listed in changed), None)
-
     def to_record(self, name: str) -> dict[str, str]:
         """Returns the `BatchHashes.steps` of a step that this function takes."""
-        return {name: self._described[name].graph_hash} if name in self._described else {}
+        return self._described[name].record if name in self._described else {}
 
     def add(self, name: str, traced: TracedFunction, title: str) -> None:
         """Compiles a function of the state under a name. It raises DoesNotFit if the cap has no room for that."""
         with on_host():
             addition, figures, _ = self._as_first_planned(name, traced, title)
-        if self.records and own_name(name) == "step":
-            addition = replace(addition, graph_hash=_graph_hash(traced))
+        if own_name(name) == "step":
+            hashes = Hashes(_graph_hash(traced), self.bundle.plan_hash[:8], addition.program_hash[:12])
+            if hashes.has_other_plan_than(self._earlier(name)):
+                raise BadInput(
+                    "The step gets another plan than it had for these shapes, and may round differently. "
+                    "Resume with the release of Meshcut that began the run, or add --allow-change plan."
+                )
+            addition = replace(addition, record={self._key(name): hashes.text})
         self._encoded[name] = msgspec.msgpack.encode(addition)
         while sum(map(len, self._encoded.values())) > MOST_ENCODED_BYTES and len(self._encoded) > 1:
             del self._encoded[next(iter(self._encoded))]
@@ -194,15 +201,32 @@ class Additions:
         """`compiled` is the run's own plan."""
         self._job, self._options, results = job, options, compiled.result_shapes
         self.announce: Announce = lambda **_: None
-        self.own = PlanAdditions(job, bundle, compiled.plan_file, options, self._announce)
+        self.own = PlanAdditions(job, bundle, compiled.plan_file, options, self._announce, Where(""))
         self.own.reshaper.note_results(results["init"], results["step"][0])
-        self.own.metric_shapes["step"], self.own.records = results["step"][1], True
+        self.own.metric_shapes["step"] = results["step"][1]
         self._by_plan = {"": self.own}
 
     @property
     def bounds(self) -> dict[str, int]:
         """The worst figures of all additions so far."""
         return worst(*(each.bounds for each in list(self._by_plan.values())))
+
+    def find_change(self) -> str | None:
+        """Traces the step for all the shapes that are recorded, and describes the first for which it differs."""
+        own, reshapers = self.own, {"": self.own.reshaper}
+        for key, text in own.recorded.items():
+            where = Where.parse(key)
+            with own.tracing():
+                if (part := where._replace(name="").key) not in reshapers:
+                    job = self._job_for(where)
+                    reshapers[part] = Reshaper(job, self._options.ignore_constraints, own.bundle.target.platform)
+                traced = reshapers[part].trace(where.name)
+            if _graph_hash(traced) != Hashes.parse(text).graph:
+                return f"the step is not that of the run for a batch with {other_shapes(own.bundle, where.name)}"
+        return None
+
+    def _job_for(self, part: Where) -> Job:
+        return dataclasses.replace(self._job.with_shapes_of(part.first), mesh=dict(part.mesh or self._job.mesh))
 
     @contextlib.contextmanager
     def served(self, plans: OtherPlans, secret: rpc.Secret, errands: Errands) -> Iterator[rpc.Address]:
@@ -244,11 +268,12 @@ class Additions:
             bundle = msgspec.msgpack.decode(encoded, type=Bundle)
             first = max(number for number in (0, *self._job.shape_changes) if number <= plan.after)
             with self.own.tracing():
-                job = dataclasses.replace(self._job.with_shapes_of(first), mesh=plan.mesh)
+                job = self._job_for(part := Where("", first, plan.mesh))
                 assert plan.stored
                 if not compiler.is_plan_for(plan.stored.plan_file, job, self._options.ignore_constraints):
                     raise DoesNotFit(
                         f"On {Mesh.of(plan.mesh)} a new shape cannot be compiled, since the step reads the mesh."
                     )
-            self._by_plan[name] = PlanAdditions(job, bundle, plan.stored.plan_file, self._options, self._announce)
+            added = PlanAdditions(job, bundle, plan.stored.plan_file, self._options, self._announce, part)
+            added.recorded, self._by_plan[name] = self.own.recorded, added
         return self._by_plan[name]

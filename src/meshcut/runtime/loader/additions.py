@@ -66,7 +66,7 @@ class Taker(NamedTuple):
     leaves: tuple[Leaf, ...]
     hash: int = 0
     """The `BatchHashes.functions`."""
-    graph_hash: str = ""
+    record: Mapping[str, str] = {}
 
 
 class Takers:
@@ -89,9 +89,7 @@ class Takers:
         if name not in self._known:
             addition = self._fetch(name, generation)
             hashed = xxhash.xxh3_64_intdigest(f"{name} {addition.program_hash}".encode())
-            self._known[name] = Taker(
-                name, addition.executable.inputs[len(bundle.state) :], hashed, addition.graph_hash
-            )
+            self._known[name] = Taker(name, addition.executable.inputs[len(bundle.state) :], hashed, addition.record)
         return self._known[name]
 
     def _fetch(self, name: str, generation: int) -> Addition:

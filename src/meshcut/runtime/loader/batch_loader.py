@@ -303,7 +303,7 @@ class BatchLoader:
                 others = _spans(leaf, request.checked_ranks) - _spans(leaf, request.ranks)
                 with contextlib.suppress(Exception):  # A machine need not have the files of another's rows.
                     checked |= _LoadedRows(rows, others).hashes(kind, leaf)
-        steps = {taker.name: taker.graph_hash} if taker.graph_hash else {}
+        steps = dict(taker.record)
         return BatchHashes(own, checked, functions=taker.hash, steps=steps)
 
     def _identify(self, program: Program) -> Parts:

@@ -151,7 +151,7 @@ class BatchHistory:
         cursors = cursors.after(step, (hashes.reached for hashes in by_agent.values()))
         self._chains[step] = chain, Cursors.beginning(step, cursors.now) if chain.is_empty else cursors
         steps, new = self._steps.get(step - 1, self._commands_steps), next(iter(by_agent.values())).steps
-        is_added = not new.keys() <= steps.keys() and len(steps) < MOST_SHAPES_RECORDED
+        is_added = not new.items() <= steps.items() and len(steps.keys() | new.keys()) <= MOST_SHAPES_RECORDED
         self._steps[step] = steps | new if is_added else steps
         return None
 
