@@ -14,9 +14,10 @@ from msgspec.structs import replace
 from meshcut import commits, rpc
 from meshcut.commits import CopyService, Machine, Placement, Save, Shards
 from meshcut.commits.log.local_copy import FILE_NAME, JUMP, ShowLog
+from meshcut.commits.replication import restoration
 from meshcut.commits.replication.lines import Lines
 from meshcut.commits.replication.log_copier import LogCopier
-from meshcut.commits.replication.survivors import Survivors
+from meshcut.commits.replication.survivors import Known, Survivors
 from meshcut.commits.storages.directories import ROSTER_FILE
 from tests.commits.etcd_cluster import TrialCluster
 from tests.commits.support import run_of, small_schema, write_step
@@ -27,6 +28,10 @@ SECRET = rpc.Secret.generate()
 NAMES = "a1", "a2", "b1", "b2"
 """A machine's letter is its rack."""
 numbers = itertools.count()
+
+
+def restore(found, step=None):
+    return restoration.restore(commits.storage_of(found.run_dir, found.etcd), found, step)
 
 
 @pytest.fixture(scope="module")
@@ -75,6 +80,11 @@ class Racks:
         self.log.record_placement(Placement(tuple(machines)))
         self.copier.place(self.log.placement)
 
+    def tell_of_spares(self):
+        present = [Machine(name, service.address, (), name[0]) for name, service in self.services.items()]
+        self.log.record_roster(present)
+        self.copier.include(present)
+
     async def commit(self, **kept):
         """Returns why the commit is not confirmed, or None."""
         self.step += 1
@@ -87,7 +97,7 @@ class Racks:
     async def survivors(self, use, storage=None, names=None):
         def run():
             servers = [self.services[name].address for name in names or self.services]
-            found = Survivors(storage or self.new_storage(), SECRET, servers, run=self.log.run_id)
+            found = Survivors(storage or self.new_storage(), SECRET, servers, Known(self.log.run_id))
             with contextlib.closing(found):
                 return use(found)
 
@@ -124,7 +134,7 @@ def test_the_old_logs_leader_confirms_and_deletes_nothing_after_a_restoration(pl
         await racks.commit(keep=1)
         write_step(disk := Shards(racks.root / "b1"), small_schema(), save := racks.log.latest.save)
         storage = racks.storage if is_same_etcd else None
-        restored = await racks.survivors(Survivors.restore, storage, ["b1", "b2"])
+        restored = await racks.survivors(restore, storage, ["b1", "b2"])
         assert restored.latest.save == save and restored.generation > JUMP
         if is_same_etcd:
             with pytest.raises(commits.Fenced):
@@ -157,9 +167,9 @@ def test_nothing_is_sealed_or_restored_while_a_second_domain_may_have_a_later_co
         await racks.commit()
         racks.stop("a1", "a2", *{unheard} & {*NAMES})
         with pytest.raises(commits.Unreachable, match=f"may be on a1, a2, {unheard},"):
-            await racks.survivors(Survivors.restore)
+            await racks.survivors(restore)
         assert not Shards(racks.root / "b1").show_log(ShowLog(racks.log.run_id)).sealed
-        assert (await racks.survivors(lambda found: found.restore(step=1))).latest.step == 1
+        assert (await racks.survivors(lambda found: restore(found, step=1))).latest.step == 1
 
     play(story)
 
@@ -171,7 +181,7 @@ def test_damaged_copies_make_up_for_each_other_and_are_mended(play):
         racks.rows("b2", "DELETE FROM entries WHERE at = 1")
         (racks.root / "a1" / FILE_NAME).write_bytes(b"garbage" * 1000)
         assert await racks.survivors(
-            lambda found: found.open_certain_log(None).checkpoint().commit.step, None, ["b1", "b2"]
+            lambda found: restoration.require_certain(found, None).checkpoint().commit.step, None, ["b1", "b2"]
         )
         racks.place()
         for _ in range(2):
@@ -221,6 +231,7 @@ def test_no_confirmed_commit_is_lost_however_often_a_rack_and_etcd_are(play, see
     async def story(racks):
         last_save = Save(0, 0)
         for _ in range(3):
+            racks.tell_of_spares()
             for _ in range(chooser.randrange(1, 50)):
                 if chooser.random() < 0.2:
                     racks.log.begin_generation("leader")
@@ -230,7 +241,7 @@ def test_no_confirmed_commit_is_lost_however_often_a_rack_and_etcd_are(play, see
             assert kept[-1].save > last_save
             racks.log.commit(racks.step + 1, [1] * 4)  # Its leader dies before it has sent this one.
             racks.stop(*lost, destroys=chooser.random() < 0.7)
-            await racks.survivors(Survivors.restore, storage := racks.new_storage())
+            await racks.survivors(restore, storage := racks.new_storage())
             racks.lead(storage)
             assert racks.log.commits == kept and all(racks.log.checkpoint(commit.step) for commit in kept)
             for name in lost:

@@ -95,7 +95,7 @@ def test_status_does_not_say_that_there_is_no_commit_if_the_log_does_not_answer(
         raise LogUnavailable("etcd does not answer")
 
     saved_run(tmp_path)
-    monkeypatch.setattr("meshcut.report.status.open_log", unavailable)
+    monkeypatch.setattr("meshcut.commits.storages.Storage.open_log", unavailable)
     with pytest.raises(MeshcutError, match="does not answer"):
         status(tmp_path)
     assert "last commit  unknown" in capsys.readouterr().out

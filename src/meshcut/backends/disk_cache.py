@@ -3,7 +3,6 @@
 import contextlib
 import logging
 import os
-import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
@@ -12,11 +11,9 @@ from pathlib import Path
 import xxhash
 
 import meshcut
-from meshcut.errors import BadInput
 from meshcut.ir.fingerprint import fingerprint
 from meshcut.storage import carried
-from meshcut.storage.kinds import cache_folder
-from meshcut.storage.permissions import make_own_directory
+from meshcut.storage.user_cache import ExposedCache, cache_folder, write_cached
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +35,7 @@ class DiskCache:
 
     def path(self, key: str) -> Path:
         """Returns the file for a key. Another version of Meshcut's code uses other files."""
-        return self.folder / fingerprint(_own_code(), key).digest
+        return self.folder / _file_name(key)
 
     def get(self, key: str) -> bytes | None:
         """Returns what was put under a key, or None if it is missing or damaged."""
@@ -46,9 +43,8 @@ class DiskCache:
             given = carried.given.get(self._name_of(key))
             if given:
                 return _checked(key, given)
-            make_own_directory(self.folder, 0o700)  # If it were missing, a stranger could make it after the check.
-            if (data := _checked(key, self.path(key).read_bytes())) is not None:
-                os.utime(self.path(key), follow_symlinks=False)
+            if (data := _checked(key, (path := self.path(key)).read_bytes())) is not None:
+                os.utime(path, follow_symlinks=False)
                 self._note_use(key)
                 return data
         return None
@@ -56,20 +52,16 @@ class DiskCache:
     def put(self, key: str, data: bytes) -> None:
         """Writes a file atomically, if the disk allows it."""
         with _as_a_miss():
-            path = self.path(key)
             if not _is_as_imported():
                 return
-            make_own_directory(self.folder, 0o700)
-            with tempfile.NamedTemporaryFile(dir=self.folder, delete=False) as file:
-                file.write(_checksum(key, data) + data)
-            os.replace(file.name, path)
+            write_cached(self.path(key), _checksum(key, data) + data)
             self._note_use(key)
             if len(files := list(self.folder.iterdir())) > self.most_files:
                 for stale in sorted(files, key=lambda path: path.stat().st_mtime)[: -self.most_files * 9 // 10]:
                     stale.unlink()
 
     def _name_of(self, key: str) -> str:
-        return f"{self.name}/{self.path(key).name}"
+        return f"{self.name}/{_file_name(key)}"
 
     def _note_use(self, key: str) -> None:
         if self.travels:
@@ -80,10 +72,15 @@ class DiskCache:
 def _as_a_miss() -> Iterator[None]:
     """Ends the block if the disk fails, or if a stranger controls the cache, which holds machine code."""
     try:
-        with contextlib.suppress(OSError):
-            yield
-    except BadInput as refusal:
+        yield
+    except ExposedCache as refusal:
         _warn_once(f"Nothing is cached. {refusal}")
+    except OSError:
+        pass
+
+
+def _file_name(key: str) -> str:
+    return fingerprint(_own_code(), key).digest
 
 
 @cache

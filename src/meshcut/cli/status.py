@@ -36,8 +36,9 @@ def status(
     if servers and not secret_file:
         raise BadInput("--from reads other machines' copies of the commit log. Give the job's --secret-file.")
     if hosted := None if etcd or servers else HostedRun.find(run_dir):
-        found = msgspec.json.decode(hosted.status(), type=RunStatus)
-        found = msgspec.structs.replace(found, live=hosted.is_live)
+        text, doubt = hosted.status()
+        found = msgspec.json.decode(text, type=RunStatus)
+        found = msgspec.structs.replace(found, live=hosted.is_live, log_problem=doubt or found.log_problem)
     else:
         settings = etcd_settings(run_dir, etcd, etcd_name, etcd_tls, secret_file)
         found = run_status(run_dir, settings, Secret.read(secret_file) if secret_file else None, parse_servers(servers))

@@ -1,6 +1,5 @@
 """The commands with which a user creates a run's storage: `meshcut init` and `meshcut restore`."""
 
-import contextlib
 from pathlib import Path
 from typing import Annotated
 
@@ -8,11 +7,13 @@ import typer
 
 from meshcut import commits, rpc
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, Servers, etcd_settings, parse_servers
-from meshcut.commits.replication.survivors import Survivors
+from meshcut.commits.latest import find_latest
+from meshcut.commits.replication import restoration
+from meshcut.commits.replication.survivors import LIST_THEM, Survivors
 from meshcut.commits.storages.directories import LocalDisks
 from meshcut.deploy.mandate import create_run
 from meshcut.deploy.roles import say
-from meshcut.errors import BadInput
+from meshcut.errors import BadInput, MeshcutError
 from meshcut.storage.kinds import locate, refuse_if_on_hosts
 from meshcut.storage.permissions import refuse_if_exposed
 
@@ -40,23 +41,36 @@ def restore(
     if not isinstance(storage, LocalDisks) or not storage.shards().labels():
         raise BadInput(f"{run_dir} holds no run on local disks. Name the directory of a machine that worked for one.")
     storage.refuse_if_live()
-    survivors = Survivors(storage, rpc.Secret.read(secret_file), parse_servers(servers))
-    with storage.awaited(say), contextlib.closing(survivors):
-        copied = survivors.open_log()
-        if not servers and step is None and copied.last_placement and len(copied.last_placement.machines) > 1:
-            raise BadInput(
-                "This disk may be behind the others. Run `meshcut serve` on every machine that is left, spares "
-                "included, and list their addresses in --from."
-            )
-        if survivors.is_in_etcd(copied):
-            typer.echo("etcd has the whole commit log. Nothing was changed.")
-            return
-        if step is not None and step != (last := copied.latest.step if copied.latest else 0):
-            raise BadInput(f"The copies end with step {last}. Give --step {last}. To go back, then use --from-step.")
-        try:
-            latest = survivors.restore(step).latest
-        except commits.Unreachable as error:
-            advice = " Serve their disks too, or name the step with --step." * bool(survivors.doubt(copied))
-            raise commits.Unreachable(f"{error}{advice}") from None
-    storage.remember()
-    typer.echo(f"The commit log is back, with {f'step {latest.step}' if latest else 'no commit'}. Resume as usual.")
+    secret, listed = rpc.Secret.read(secret_file), parse_servers(servers)
+    with storage.awaited(say), find_latest(storage, secret, listed) as (log, loss, _, survivors):
+        assert survivors
+        if log and not loss and restoration.is_whole(log):
+            if step is None and (silence := survivors.silence()):
+                raise commits.Unreachable(
+                    f"{silence} So etcd's log may not be the latest. Start `meshcut serve` there."
+                )
+            news = "etcd has the whole commit log. Nothing was changed there."
+        else:
+            news = _restore(storage, survivors, step)
+    try:
+        storage.remember()
+    except OSError as error:
+        raise MeshcutError(
+            f"{news}\nBut {run_dir} cannot note where that is: {error.strerror}. Mend that, and run this again."
+        ) from None
+    typer.echo(news)
+
+
+def _restore(storage: LocalDisks, survivors: Survivors, step: int | None) -> str:
+    copied = survivors.open_log()
+    if not survivors.servers and step is None and copied.extent.length and (doubt := survivors.doubt(copied)):
+        raise BadInput(f"{doubt} {LIST_THEM}")
+    if copied.extent.length and step not in (None, last := latest.step if (latest := copied.retained.latest) else 0):
+        raise BadInput(f"The copies end with step {last}. Give --step {last}. To go back, then use --from-step.")
+    try:
+        log = restoration.restore(storage, survivors, step)
+    except commits.Unreachable as error:
+        is_in_doubt = step is None and copied.extent.length and survivors.doubt(copied)
+        advice = " Serve their disks too, or name the step with --step." * bool(is_in_doubt)
+        raise commits.Unreachable(f"{error}{advice}") from None
+    return f"The commit log is back, {restoration.describe_restored(log)}. Resume as usual."

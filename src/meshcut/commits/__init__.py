@@ -7,6 +7,7 @@ against the commit's checksums. docs/internals/storage.md describes the files an
     storages/     a shared directory, a bucket or local disks, behind the one interface that the runtime uses
     log/          the commit log, which also fences a coordinator that has been replaced
     shards/       which rank saves which elements, the file format, and reading
+    latest        whether a log is the run's latest, which every command asks before it trusts one
     ownership     whether a directory is the run's own, which is checked before every write to it
     replication/  copies of shards on other machines, where there is no shared file system
     etcd/         the commit log in etcd, for the same case (an optional extra)
@@ -38,7 +39,8 @@ from meshcut.commits.records import (
     Save,
 )
 from meshcut.commits.replication.copies import CopyService
-from meshcut.commits.run_dir import LostLog, open_log, open_to_read, read_saved
+from meshcut.commits.replication.survivors import Known
+from meshcut.commits.run_dir import open_log, open_to_read, read_saved
 from meshcut.commits.schema import SavedLeaf, Schema
 from meshcut.commits.shards import digest
 from meshcut.commits.shards.reader import Reader

@@ -86,12 +86,25 @@ def remembered_name(run_dir: str | Path) -> str | None:
     return None
 
 
-def remember_etcd(run_dir: str | Path, etcd: Etcd) -> None:
-    """Stores the settings in the run directory, so that later commands need no --etcd flags."""
+def remember_etcd(run_dir: str | Path, etcd: Etcd, run_id: str = "") -> None:
+    """Stores the settings in the run directory, so that later commands need no --etcd flags, and the run's id."""
     disk = Disk()
     disk.make_directory(Path(run_dir))
-    settings = {**msgspec.to_builtins(etcd), **_place_of(run_dir)}
+    settings = {**msgspec.to_builtins(etcd), **_place_of(run_dir), "run": run_id or remembered_run(run_dir, etcd.name)}
     publish(disk, Path(run_dir) / _ETCD_FILE, [msgspec.json.encode(settings), b"\n"], replace=True)
+
+
+class _Whose(msgspec.Struct):
+    name: str
+    run: str = ""
+
+
+def remembered_run(run_dir: str | Path, name: str) -> str:
+    """Returns the id of the run that the directory knows by this name in etcd, or "" if it knows none."""
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError, RecursionError):
+        whose = msgspec.json.decode(read_whole(Disk(), Path(run_dir) / _ETCD_FILE), type=_Whose)
+        return whose.run if whose.name == name else ""
+    return ""
 
 
 def copied_from(run_dir: str | Path) -> str | None:

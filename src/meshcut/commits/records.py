@@ -242,6 +242,23 @@ class Placement(msgspec.Struct, frozen=True, dict=True, tag="placement"):
         return {rank: position for position, machine in enumerate(self.machines) for rank in machine.ranks}
 
 
+class Roster(msgspec.Struct, frozen=True, tag="roster"):
+    """Every machine that may have confirmed a commit, or may yet, when machines have only local disks.
+
+    A spare is listed as soon as it joins. A machine that falls silent stays, since it may return and take over from
+    one that then never hears of it. The machines have no ranks here.
+    """
+
+    machines: tuple[Machine, ...] = ()
+
+    def updated(self, present: Iterable[Machine], gone: Iterable[str] = ()) -> "Roster":
+        """Returns it with the `present` machines as they are now, and without those that have left for good."""
+        dropped = set(gone)
+        by_name = {one.name: one for one in self.machines if one.name not in dropped}
+        by_name |= {one.name: Machine(one.name, one.address, (), one.domain) for one in present}
+        return Roster(tuple(by_name[name] for name in sorted(by_name)))
+
+
 class Checkpoint(msgspec.Struct, frozen=True):
     """A commit, with everything else that a worker needs to find and read its shards."""
 
@@ -282,7 +299,7 @@ class LogExtent(msgspec.Struct, frozen=True):
     length: int = 0
     """The number of entries."""
     committed: int = 0
-    """The number of entries up to the last one that committed a step or went back to one."""
+    """The number of entries up to the last one that committed a step, went back to one, or restored the log."""
 
     def exceeds(self, other: "LogExtent") -> bool:
         """Returns whether either number is greater than the other's."""

@@ -7,14 +7,14 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from meshcut.commits import last_seen
 from meshcut.commits.disk import Disk
 from meshcut.commits.etcd_settings import Etcd
-from meshcut.commits.failures import Damaged, LogUnavailable, Retired, Unreachable
+from meshcut.commits.failures import Damaged, LogUnavailable, Retired
+from meshcut.commits.latest import find_latest
 from meshcut.commits.log.log import CommitLog
 from meshcut.commits.records import Checkpoint, Machine, Placement, Run, Save
 from meshcut.commits.replication.streams import StreamedRanges
-from meshcut.commits.replication.survivors import Survivors
+from meshcut.commits.replication.survivors import LIST_THEM, Known
 from meshcut.commits.shards.open_files import opened_files
 from meshcut.commits.shards.peers import Peers, RemoteCopy
 from meshcut.commits.shards.reader import Reader
@@ -22,7 +22,7 @@ from meshcut.commits.shards.shard_file import SCRATCH_BYTES, ReadAhead, Source
 from meshcut.commits.shards.shards import Shards
 from meshcut.commits.storages import Storage, find_storage, storage_of
 from meshcut.commits.storages.directories import LocalDisks
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import BadInput
 from meshcut.rpc import Address, Secret
 from meshcut.storage.kinds import refuse_if_log_is_elsewhere
 
@@ -30,14 +30,6 @@ READ_THREADS = 8
 """How many machines an export reads from at once. More threads only contend for the interpreter lock."""
 READ_AHEAD_BYTES = 1 << 27
 """The most that an export reads ahead, in all the shards on other machines together."""
-
-
-class LostLog(NamedTuple):
-    """A launcher's word that etcd has lost a run's log, with what it knows of that run."""
-
-    run: str = ""
-    machines: Sequence[str] = ()
-    reason: str = ""
 
 
 class OpenCommit(Reader):
@@ -87,39 +79,37 @@ def open_to_read(
     step: int | None = None,
     secret: Secret | None = None,
     servers: Sequence[Address] = (),
-    lost_log: LostLog | None = None,
+    known: Known = Known(),
 ) -> Iterator[Readable]:
-    """Opens a run's log, or else the machines' copies of it. A caller who names a `step` may look past damage."""
+    """Opens a run's latest log, which may be a machine's copy. A caller who names a `step` needs only one with that."""
     if not isinstance(storage, LocalDisks):
         refuse_if_log_is_elsewhere(storage.run_dir)
-        yield Readable(storage, storage.open_log(skip_damaged=step is not None))
-        return
-    try:
-        log = None if lost_log else storage.open_log()
-        failure: MeshcutError = Unreachable(lost_log.reason if lost_log else "")
-    except (Damaged, LogUnavailable) as error:
-        log, failure = None, error
-    if isinstance(failure, LogUnavailable) and step is None and not servers:  # This disk may be far behind.
-        raise LogUnavailable(
-            f"{failure}\nIf etcd is lost, run `meshcut serve` on every machine that is left, and list them in --from."
-        )
-    if log:
-        yield Readable(storage, log if step is None else storage.open_log(skip_damaged=True))
-        return
-    run, expected, _ = lost_log or LostLog()
-    with contextlib.closing(Survivors(storage, secret, servers, expected, run)) as survivors:
-        try:
-            loss = "etcd does not have the commit log now, so this is read from its copies on {}."
-            readable = Readable(survivors, survivors.open_certain_log(step), loss.format(", ".join(survivors.heard)))
-        except (Unreachable, Damaged, BadInput) as problem:
-            if step is not None and isinstance(failure, Damaged):
-                readable = Readable(storage, storage.open_log(skip_damaged=True))
-            elif survivors.heard or lost_log:
-                advice = "Bring those machines back, or name the step with --step." * bool(survivors.heard)
-                raise type(failure)(f"{failure}\n{problem} {advice * isinstance(problem, Unreachable)}") from None
-            else:
-                raise failure from None
-        yield readable
+        if step is not None:
+            yield Readable(storage, storage.open_log(skip_damaged=True))
+            return
+    with find_latest(storage, secret, servers, known) as (log, loss, doubt, survivors):
+        if log and not loss:
+            yield Readable(storage, log if step is None else storage.open_log(skip_damaged=True))
+            return
+        assert loss
+        if survivors and step is not None and survivors.heard:
+            try:
+                (log := survivors.open_log(skip_damaged=True)).checkpoint(step)
+                doubt = ""
+            except (Damaged, BadInput) as problem:
+                doubt = str(problem)
+        elif log and doubt:
+            advice = "Bring those machines back" if servers else LIST_THEM.rstrip(".")
+            doubt = f"{doubt} {advice}, or name the step with --step."
+        if survivors and log and not doubt:
+            news = "etcd does not have the commit log now, so this is read from its copies on"
+            yield Readable(survivors, log, f"{news} {', '.join(survivors.heard)}.")
+        elif step is not None and isinstance(loss, Damaged):
+            yield Readable(storage, storage.open_log(skip_damaged=True))
+        else:
+            if isinstance(loss, LogUnavailable) and survivors and not (servers or log):
+                doubt = f"Is etcd lost? {LIST_THEM}"
+            raise type(loss)(f"{loss}\n{doubt}".strip())
 
 
 def _retired_here(run_dir: str | Path, log: CommitLog, step: int | None) -> Checkpoint | None:
@@ -151,7 +141,7 @@ def read_saved(
     secret: Secret | None = None,
     servers: Sequence[Address] = (),
     after: int | None = None,
-    lost_log: LostLog | None = None,
+    known: Known = Known(),
 ) -> Iterator[OpenCommit]:
     """Opens a commit for reading, by default the latest, and keeps it from being collected until the block ends.
 
@@ -163,11 +153,7 @@ def read_saved(
     with contextlib.ExitStack() as stack:
         stack.enter_context((storage := storage_of(run_dir, etcd)).reading())
         pin = stack.enter_context(contextlib.closing(storage.pin()))
-        source, log, loss = stack.enter_context(
-            open_to_read(find_storage(run_dir, etcd), step, secret, servers, lost_log)
-        )
-        if step is None:
-            last_seen.refuse_if_put_back(run_dir, log, "--step")
+        source, log, loss = stack.enter_context(open_to_read(find_storage(run_dir, etcd), step, secret, servers, known))
         placement = log.placement
         placement = Placement(tuple(Machine(str(at), at, ()) for at in servers)) if servers else placement
         peers = None

@@ -16,11 +16,10 @@ import jax
 import numpy as np
 import xxhash
 
-from meshcut.errors import BadInput
 from meshcut.ir.keys import to_stored
 from meshcut.storage.files import any_path
-from meshcut.storage.kinds import bucket_url, cache_folder
-from meshcut.storage.permissions import make_own_directory
+from meshcut.storage.kinds import bucket_url
+from meshcut.storage.user_cache import cache_folder, write_cached
 
 CHUNK_BYTES = 1 << 22
 LEAST_CACHED_BYTES = 1 << 20
@@ -60,16 +59,15 @@ def remembered(path: str, kind: str, compute: Callable[[str], str]) -> str:
     _, size, _, changed_at_ns = stamp = stamp_of(path)
     name, entry = xxhash.xxh3_128_hexdigest(repr((bucket_url(path) or os.path.realpath(path), stamp)).encode()), None
     if size >= LEAST_CACHED_BYTES and time.time() - changed_at_ns / 1e9 > SETTLED_AFTER_S:
-        with contextlib.suppress(OSError, BadInput):
-            make_own_directory(cache := cache_folder(f"file-{kind}"), 0o700)
-            entry = cache / name
+        with contextlib.suppress(OSError):
+            entry = cache_folder(f"file-{kind}") / name
     with contextlib.suppress(OSError, ValueError):
         if entry and (text := entry.read_text())[:32] * 2 == text != "":
             return text[:32]
     fact = compute(path)
     with contextlib.suppress(OSError):
         if entry and stamp_of(path) == stamp:
-            entry.write_text(fact * 2)  # Twice, so that a torn or damaged entry shows.
+            write_cached(entry, fact.encode() * 2)  # Twice, so that a torn or damaged entry shows.
     return fact
 
 

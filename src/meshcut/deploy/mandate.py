@@ -18,6 +18,8 @@ import msgspec
 from msgspec.structs import replace
 
 from meshcut import commits
+from meshcut.commits import last_seen
+from meshcut.commits.etcd_settings import remembered_name
 from meshcut.commits.log.entries import EntryStore
 from meshcut.commits.log.files import FileLog
 from meshcut.commits.records import Parent
@@ -173,10 +175,21 @@ def _name_of(parent: Parent) -> str:
 def begin_run(storage: commits.Storage) -> str:
     """Returns the id of the run in this storage. A new run gets the first entry of its log, which holds one."""
     if not (log := storage.open_log()).run_id:
+        if storage.log_name and remembered_name(storage.run_dir) == storage.log_name:  # 0.3.0 noted no id.
+            raise commits.Damaged(
+                f"{storage.run_dir} has had a run whose commit log etcd no longer has as {storage.log_name}. "
+                "Put it back with `meshcut restore` on a machine that has its shards, or choose another --run-dir."
+            )
         log.begin_generation(ADMISSION, "the run was submitted")
         if storage.is_shared:
             storage.claim(log.identity)
     return log.run_id
+
+
+def note_latest(storage: commits.Storage) -> None:
+    """Notes the run's latest commit in this user's cache, if the log is at hand. A backup is then noticed here too."""
+    with contextlib.suppress(MeshcutError, OSError):
+        last_seen.remember(storage.run_dir, last_seen.Seen.of(storage.open_log()))
 
 
 def create_run(storage: commits.Storage) -> str:

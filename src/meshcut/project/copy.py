@@ -14,8 +14,8 @@ from typing import NoReturn
 
 from meshcut.errors import BadInput
 from meshcut.project.code import JobCode, Kind, Stamp, digest_of, digest_of_file, is_within, stamp_of
-from meshcut.storage.kinds import cache_folder
 from meshcut.storage.permissions import exposure
+from meshcut.storage.user_cache import cache_folder
 from meshcut.system.descriptors import memory_file, path_of
 
 IGNORE_FILE = ".meshcutignore"
@@ -178,10 +178,9 @@ class Copy:
         if path in self._served:
             self.refuse_if_changed(path, "The job has read the earlier text, and would now write over the later one")
         self._written.add(path)
-        with contextlib.suppress(OSError):  # A later start then takes the write for an edit.
-            os.makedirs(os.path.dirname(self._ledger), exist_ok=True)
-            with open(self._ledger, "ab") as file:
-                file.write(os.fsencode(path) + b"\0")
+        # After a failure, a later start takes the write for an edit.
+        with contextlib.suppress(OSError), open(self._ledger, "ab") as file:
+            file.write(os.fsencode(path) + b"\0")
 
     def all_written(self) -> set[str]:
         """Returns the files and folders that any process of this copy's job has changed."""
@@ -196,7 +195,5 @@ class Copy:
 
 def _ledger_of(code: JobCode) -> str:
     with contextlib.suppress(OSError):
-        ledger = cache_folder("written").absolute() / digest_of(os.fsencode(f"{code.job_file} {code.frozen_at}"))
-        if not exposure(ledger, may_be_missing=True):
-            return str(ledger)
+        return str(cache_folder("written").absolute() / digest_of(os.fsencode(f"{code.job_file} {code.frozen_at}")))
     return os.devnull

@@ -15,14 +15,14 @@ from meshcut.commits import (
     LogUnavailable,
     Nan,
     Run,
+    find_storage,
     open_log,
     remembered_etcd,
     storage_of,
 )
 from meshcut.commits.course import Resize
+from meshcut.commits.latest import find_latest
 from meshcut.commits.records import Bar, Recheck
-from meshcut.commits.replication.survivors import Survivors
-from meshcut.commits.storages.directories import LocalDisks
 from meshcut.deploy.slurm import commands as slurm
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Address, Secret
@@ -88,7 +88,7 @@ def run_status(
 ) -> RunStatus:
     """Returns the status of the run in a directory, or raises BadInput if there is none.
 
-    With `servers`, the log of a run on local disks is read from their copies, and etcd is not asked.
+    `servers` offer the machines' copies of a log in etcd, which are read if etcd does not have the latest.
     """
     with (storage := storage_of(run_dir, etcd)).reading():
         live, history = storage.is_live(), history_of(run_dir).summary()
@@ -190,21 +190,19 @@ def _read_log(run_dir: str | Path, etcd: Etcd | None, secret: Secret | None, ser
         commits, has_gone_back = log.as_rechecked().commits, log.extent.committed > (log.latest_at or 0) + 1
         return _FromLog(log.run, commits, log.started_at, problem, log.recheck, log.bars, has_gone_back)
 
-    storage, problem, is_damaged = storage_of(run_dir, etcd), None, False
     try:
-        if not (servers and etcd):
-            return summary(open_log(run_dir, etcd), None)
+        with find_latest(find_storage(run_dir, etcd), secret, servers) as (log, loss, doubt, survivors):
+            if log and not loss:
+                return summary(log, None)
+            if log and survivors:
+                lost = ", ".join(map(str, log.damaged_steps()))
+                notes = [doubt, f"The entries of these kept steps are damaged: {lost}." * bool(lost)]
+                if not servers:
+                    notes[:0] = str(loss), "The commits that are shown come from copies of the log."
+                return summary(survivors.open_log(skip_damaged=True), "\n".join(filter(None, notes)) or None)
+            problem, is_damaged = f"{loss}\n{doubt if servers else ''}".strip(), isinstance(loss, Damaged)
     except (Damaged, LogUnavailable) as error:
         problem, is_damaged = str(error), isinstance(error, Damaged)
-    if isinstance(storage, LocalDisks):
-        with (
-            contextlib.closing(Survivors(storage, secret, servers)) as survivors,
-            contextlib.suppress(Damaged),
-        ):
-            if (log := survivors.open_log()).extent.length:
-                shown = problem and f"{problem}\nThe commits that are shown come from copies of the log."
-                return summary(log, shown or survivors.doubt(log) or None)
-        problem = problem or "No machine that answers has a whole copy of the run's commit log."
     with contextlib.suppress(Damaged, LogUnavailable):
         if is_damaged:
             return summary(open_log(run_dir, etcd, skip_damaged=True), problem)

@@ -162,11 +162,3 @@ def medium_of(path: str | Path) -> Medium:
     if ctypes.CDLL(None).statfs(os.fsencode(place), fields):
         return Medium.UNKNOWN
     return _MEDIA.get(fields[0] & 0xFFFFFFFF, Medium.UNKNOWN)
-
-
-def cache_folder(name: str) -> Path:
-    """Returns the folder of one of Meshcut's caches. It raises FileNotFoundError if the user has no home for it."""
-    try:
-        return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "meshcut", name)
-    except RuntimeError as error:
-        raise FileNotFoundError(str(error)) from None

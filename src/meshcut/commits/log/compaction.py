@@ -62,7 +62,7 @@ class Sweeper:
         found = self._store.scan(self._next, floor.index + 1, SWEPT_ENTRIES)
         pairs = itertools.pairwise(_decoded(*each) for each in found)
         unneeded = [entry.index for entry, after in pairs if entry and after and not _is_needed(entry, after, retained)]
-        self._store.compact(floor.index, unneeded)
+        self._store.compact(floor.index, [index for index in unneeded if index != floor.head.roster_at])
         self._next = found[-1][0] if len(found) == SWEPT_ENTRIES else 0
         return self._next
 

@@ -8,10 +8,10 @@ import msgspec
 import xxhash
 
 from meshcut.commits.log import upgrade
-from meshcut.commits.records import Bar, Commit, Milestones, Nan, Placement, Recheck, Run, Save
+from meshcut.commits.records import Bar, Commit, Milestones, Nan, Placement, Recheck, Roster, Run, Save
 from meshcut.errors import BadInput
 
-FORMAT = 4
+FORMAT = 5
 """The format that this release writes. upgrade.py converts the earlier ones."""
 
 
@@ -141,12 +141,16 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     """The latest `End`, unless a coordinator has taken the lead since."""
     gaps: tuple[tuple[Save, Save], ...] = ()
     """The last two commits, and the latest few pairs of commits between which a generation ended."""
+    roster_at: int | None = None
+    restored_at: int | None = None
+    """The entry with which the log went on when it was last restored from its copies. It counts as a rollback."""
 
 
 Body = (
     NewGeneration
     | RunPart
     | Placement
+    | Roster
     | Commit
     | Nan
     | Rollback
@@ -267,6 +271,7 @@ def _is_consistent(entry: Entry) -> bool:
 def _pointers(head: Head) -> tuple[int | None, ...]:
     listed = head.milestone_at, *(at for at, _ in (*head.protected, *head.older)), *(at for _, at in head.rewritten)
     listed += tuple(at for at, _ in head.recheck.held) if head.recheck else ()
+    listed += head.roster_at, head.restored_at
     return head.run_at, head.placement_at, head.latest_at, head.skipped_at, head.went_back_at, head.ended_at, *listed
 
 

@@ -39,6 +39,11 @@ def after_rollback(head: Head) -> Head:
     """Returns the head with its proposed rollback done, or as it is if it has none."""
     if head.proposed is None:
         return head
+    return with_machines_of(head, replace(head.proposed, placement_at=head.placement_at, bars=head.bars))
+
+
+def with_machines_of(head: Head, earlier: Head) -> Head:
+    """Returns an earlier head with what no way back may undo: who leads, and which machines keep the log."""
     return replace(
-        head.proposed, generation=head.generation, leader=head.leader, placement_at=head.placement_at, bars=head.bars
+        earlier, generation=head.generation, leader=head.leader, roster_at=head.roster_at, restored_at=head.restored_at
     )

@@ -13,6 +13,7 @@ below the last such jump, so the old log's leader can confirm no further commit:
 
 import contextlib
 import os
+import threading
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -55,7 +56,9 @@ class KeepLog(msgspec.Struct, tag=True):
     """They begin with the entry before `after`, if that still exists, which shows that both logs are one."""
     files: dict[str, bytes] = {}
     verifies: bool = False
-    """Whether to read the copy first, and begin it again if it is damaged."""
+    """Whether to read what the latest commit needs first, and begin the copy again if that is damaged."""
+    checksums: dict[int, int] = {}
+    """Those of entries that the copy should have. It reads them from its disk, and says which it `lacks`."""
 
 
 class ShowLog(msgspec.Struct, tag=True):
@@ -75,7 +78,17 @@ class LogShown(msgspec.Struct, tag=True):
     files: dict[str, int] = {}
     """The checksum of each file."""
     sealed: int = 0
-    """The index below which it has been sealed."""
+    """The index below which it takes no entries, since it has been sealed or has a restored log."""
+    has_caught_up: bool = False
+    """Whether it has had the whole log at some time. If not, its disk may have lost commits that it had confirmed."""
+    seen: LogExtent = LogExtent()
+    """How far the log has come by the notes beside the shards."""
+    lacks: tuple[int, ...] = ()
+
+    @property
+    def extent(self) -> LogExtent:
+        """How far the run's latest log has come at least."""
+        return self.seen | LogExtent(max(self.length, self.sealed and self.sealed + 1))
 
 
 class GetLog(msgspec.Struct, tag=True):
@@ -95,6 +108,14 @@ class LogPart(msgspec.Struct, tag=True):
 PART_ENTRIES = 256
 """The most entries in one message."""
 
+_turns: dict[Path, threading.Lock] = {}
+"""A thread that closes the file to drop its cache releases the locks of the whole process, so threads take turns."""
+
+
+def era_of(length: int) -> int:
+    """Returns the index of the last jump that a log of this length may have made."""
+    return max(length - 1, 0) // JUMP * JUMP
+
 
 class LocalLogCopy:
     """The copy in one run directory. Its methods raise BadCopy if the disk fails.
@@ -106,41 +127,45 @@ class LocalLogCopy:
         self._path = Path(run_dir, FILE_NAME)
 
     def enroll(self, run: str, machine: str) -> None:
-        """Notes whose disk this is. It can then testify that it has confirmed nothing, which an emptied one cannot."""
+        """Notes whose disk this is, so that it can be sealed and named before it has any entry."""
         with self._opened(run, writes=True) as copy:
             copy.set_fact("machine", machine)
 
-    def show(self, request: ShowLog) -> LogShown:
-        """Returns the summary, after any seal is synced."""
+    def show(self, request: ShowLog, seen: LogExtent = LogExtent()) -> LogShown:
+        """Returns the summary, after any seal is synced. `seen` is what the notes beside the shards say."""
         if not os.path.exists(self._path):
-            return LogShown()
+            return LogShown(sealed=era_of(seen.length), seen=seen)
         with self._opened(request.run) as copy:
             if not request.seals_below:
-                return copy.summary()
+                return copy.summary(seen)
         with self._opened(request.run, writes=True) as copy:
             copy.set_fact("sealed", max(request.seals_below, copy.fact("sealed", 0)))
-            return copy.summary()
+            return copy.summary(seen)
 
     def read(self, request: GetLog) -> LogPart:
         """Returns a part of the copy."""
         with self._opened(request.run) as copy:
             return LogPart(dict(copy.scan(request.start, 1 << 62, PART_ENTRIES)), {} if request.start else copy.files())
 
-    def add(self, request: KeepLog) -> LogShown:
+    def add(self, request: KeepLog, seen: LogExtent = LogExtent()) -> LogShown:
         """Durably adds what a leader has sent, or raises BadCopy if that leader's log has been replaced."""
-        with self._opened(request.run, writes=True) as copy:
-            length = copy.last() + 1
-            if request.extent.length <= max(copy.fact("sealed", 0), (length - 1) // JUMP * JUMP):
+        with self._opened(request.run, writes=True, afresh=bool(request.checksums)) as copy:
+            if request.extent.length <= copy.sealed(seen):
                 raise BadCopy("belongs to a log that has been restored since")
             if copy.contradicts(request.entries) and request.extent.committed <= copy.committed():
                 raise BadCopy("has entries that etcd has lost")
             if copy.contradicts(request.entries) or (request.verifies and not is_whole(copy)):
                 copy.clear()
             copy.set_fact("machine", request.machine)
-            if request.after <= copy.last() + 1:
+            if request.after <= (length := copy.last() + 1):
                 copy.put(request.entries, request.files)
+                if length and era_of(length) < era_of(copy.last() + 1) and not is_whole(copy):
+                    copy.clear()  # It went on with a log that was given up, and has deleted what this one needs.
                 copy.sweep()
-            return copy.summary()
+            if copy.last() + 1 >= request.extent.length:
+                copy.set_fact("behind", 0)
+            lacks = copy.scrub(request.checksums) if request.checksums else ()
+            return msgspec.structs.replace(copy.summary(seen), lacks=lacks)
 
     def latest_saves(self, run: str) -> tuple[Save, ...]:
         """Returns the saves that the copy's latest commit needs, or none if it cannot tell."""
@@ -150,8 +175,18 @@ class LocalLogCopy:
         return ()
 
     @contextlib.contextmanager
-    def _opened(self, run: str, writes: bool = False) -> Iterator["_Tables"]:
-        """Yields the tables within one transaction. A database that is damaged is deleted, for the next write."""
+    def _opened(self, run: str, writes: bool = False, afresh: bool = False) -> Iterator["_Tables"]:
+        """Yields the tables within one transaction. With `afresh`, they are read from the disk itself."""
+        with _turns.setdefault(self._path, threading.Lock()):
+            if afresh:
+                with contextlib.suppress(OSError):
+                    Disk().drop_cache(self._path)
+            with self._transaction(run, writes) as copy:
+                yield copy
+
+    @contextlib.contextmanager
+    def _transaction(self, run: str, writes: bool) -> Iterator["_Tables"]:
+        """A database that is damaged is deleted, for the next write."""
         import sqlite3  # Workers never need it, and it would count towards their memory.
 
         try:
@@ -193,8 +228,8 @@ class _Tables:
         for table in _TABLES:
             self._execute(table)
         if self.fact("run", "") != run:
-            self.clear()
             self._execute("DELETE FROM facts")
+            self.clear()
             self.set_fact("run", run)
 
     def fact(self, name: str, default: Any) -> Any:
@@ -205,9 +240,19 @@ class _Tables:
         if self.fact(name, type(value)()) != value:  # A disk that is read-only can still confirm what it has.
             self._execute("REPLACE INTO facts VALUES (?, ?)", [name, value])
 
-    def summary(self) -> LogShown:
-        files = dict(self._execute("SELECT name, checksum FROM files"))
-        return LogShown(self.fact("machine", ""), self.last() + 1, files, self.fact("sealed", 0))
+    def sealed(self, seen: LogExtent) -> int:
+        """The notes repeat a seal, in case the database has had to be deleted."""
+        return max(int(self.fact("sealed", 0)), era_of(self.last() + 1), era_of(seen.length))
+
+    def summary(self, seen: LogExtent) -> LogShown:
+        files, has_caught_up = dict(self._execute("SELECT name, checksum FROM files")), not self.fact("behind", 0)
+        return LogShown(self.fact("machine", ""), self.last() + 1, files, self.sealed(seen), has_caught_up, seen)
+
+    def scrub(self, checksums: dict[int, int]) -> tuple[int, ...]:
+        """Deletes the files that have decayed, and returns which of these entries are missing or different."""
+        for name in {name for (name,) in self._execute("SELECT name FROM files")} - self.files().keys():
+            self._execute("DELETE FROM files WHERE name = ?", [name])
+        return tuple(index for index, checksum in checksums.items() if zlib.crc32(self.read(index) or b"") != checksum)
 
     def files(self) -> dict[str, bytes]:
         rows = self._execute("SELECT name, checksum, CAST(data AS BLOB) FROM files")
@@ -224,6 +269,7 @@ class _Tables:
         self._execute("DELETE FROM entries")
         self._execute("DELETE FROM files")
         self._execute("DELETE FROM facts WHERE name IN ('floor', 'swept')")
+        self.set_fact("behind", 1)
 
     def contradicts(self, sent: dict[int, bytes]) -> bool:
         """Returns whether the copy has another intact entry in the place of one of these."""
@@ -271,7 +317,7 @@ def is_whole(store: entries.EntryStore) -> bool:
     """Returns whether a store has the entries that describe its run and its latest commit."""
     try:
         log = LogReader(store).as_proposed()
-        _ = log.run, log.placement, log.checkpoint()
+        _ = log.run, log.placement, log.roster, log.checkpoint()
     except Damaged:
         return False
     return True

@@ -21,7 +21,7 @@ import itertools
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -39,6 +39,7 @@ from meshcut.commits.records import (
     NanCounts,
     Placement,
     Recheck,
+    Roster,
     Run,
     Save,
 )
@@ -58,6 +59,8 @@ class CommitLog(LogReader):
         """The index of the entry in which this object proposed a rollback, if it has."""
         self.recent_writes: dict[int, bytes] = {}
         """The last few entries that this object has written, as they are stored. Each write makes a new dictionary."""
+        self.own_roster: Roster | None = None
+        """The roster that this object has last recorded, which it can write again if that entry is damaged."""
         self.is_in_doubt = False
         """Whether its last write has had no answer, and so may have landed or may yet."""
         self._writer = secrets.token_hex(8)
@@ -175,6 +178,18 @@ class CommitLog(LogReader):
         if placement != self._placement(self._head):
             self._record(placement, "placement_at")
         self._recorded_placement = placement
+
+    def record_roster(self, present: Iterable[Machine], gone: Iterable[str] = ()) -> Roster:
+        """Adds these machines to the roster, takes off those that have left for good, and returns it."""
+        try:
+            known = recorded = self.roster
+        except Damaged:
+            placed = self.last_placement or Placement(())
+            known, recorded = self.own_roster or Roster().updated(placed.machines), Roster()
+        self.own_roster = known.updated(present, gone)
+        if self.own_roster != recorded or self._head.roster_at is None:
+            self._record(self.own_roster, "roster_at")
+        return self.own_roster
 
     def record_heirs(self, heirs: Sequence[Machine]) -> None:
         """Adds to the last placement the machines that may be handed copies, unless it names them all."""
@@ -312,10 +327,12 @@ class CommitLog(LogReader):
         return retired.save
 
     def _rewrite_damaged_records(self, run: Run) -> tuple[tuple[int, int], ...]:
-        """Appends the placement and the run's record if the store has lost them, and returns `Head.rewritten`."""
+        """Appends again the records that the store has lost, and returns `Head.rewritten`."""
         head, rewritten = self._head, dict(self._head.rewritten)
         if (placement := self.placement) and not self._is_stored(head.placement_at):
             self._record(placement, "placement_at")
+        if self.own_roster and not self._is_stored(head.roster_at):
+            self._record(self.own_roster, "roster_at")
         if head.run_at is not None and not self._is_stored(rewritten.get(head.run_at, head.run_at)):
             rewritten[head.run_at] = self._append_run(run, None)
         return tuple(rewritten.items())

@@ -23,6 +23,7 @@ from meshcut.commits.records import (
     Placement,
     Recheck,
     Retained,
+    Roster,
     Run,
     Save,
 )
@@ -130,7 +131,7 @@ class LogReader(EntryCache):
             restored = self._entry(index).head
         except Damaged:
             return head
-        return replace(restored, generation=head.generation, leader=head.leader, proposed=head.proposed)
+        return heads.with_machines_of(head, replace(restored, proposed=head.proposed))
 
     @property
     def generation(self) -> int:
@@ -227,6 +228,15 @@ class LogReader(EntryCache):
 
     @property
     @keeping_up
+    def roster(self) -> Roster:
+        """The machines that may have confirmed a commit. Those of a later placement are among them."""
+        at, placed_at = self._head.roster_at, self._head.placement_at
+        roster = Roster() if at is None else self._body(at, Roster)
+        is_placed_since = placed_at is not None and (at is None or at < placed_at)
+        return roster.updated(placement.machines) if is_placed_since and (placement := self.placement) else roster
+
+    @property
+    @keeping_up
     def latest(self) -> Commit | None:
         """The latest commit, or None if there is none yet."""
         return next((commit for _, commit in self._kept(self._skip_damaged)), None)
@@ -245,7 +255,8 @@ class LogReader(EntryCache):
     @property
     def extent(self) -> LogExtent:
         """How far the log has come."""
-        decided = (at + 1 for at in (self._head.latest_at, self._head.went_back_at) if at is not None)
+        head = self._head
+        decided = (at + 1 for at in (head.latest_at, head.went_back_at, head.restored_at) if at is not None)
         return LogExtent(self._length, max(decided, default=0))
 
     @property
@@ -302,6 +313,26 @@ class LogReader(EntryCache):
     def intact_commits(self) -> list[tuple[Commit, Placement | None]]:
         """Returns the kept commits whose entries are intact, newest first, each with the placement of its time."""
         return [(commit, self._placement(entry.head)) for entry, commit in self._kept(skip_damaged=True)]
+
+    @keeping_up
+    def damaged_steps(self) -> list[int]:
+        """Returns the steps that are to be kept, but whose entries or records cannot be read."""
+        whole, head = set(), self._head
+        for entry, commit in self._kept(skip_damaged=True):
+            with contextlib.suppress(Damaged):
+                self._checkpoint(entry, commit)
+                whole.add(commit.step)
+        kept, oldest = {save.step for _, save in heads.set_aside(head)}, head.oldest
+        try:
+            kept |= {self._body(at, Commit).step for at in self._milestones()}
+        except Damaged:
+            kept |= {step for first, last, every in head.milestones for step in range(first.step, last.step + 1, every)}
+        while head.latest_at is not None and head.latest and oldest and head.latest >= oldest:
+            kept.add(head.latest.step)
+            if head.latest == oldest:
+                break
+            head = self._head_before(head.latest_at, skip_damaged=True)
+        return sorted(kept - whole)
 
     def commits_to_keep(self) -> list[tuple[Commit, Placement | None]]:
         """Returns the parts of the `intact_commits`, whether or not a proposed rollback is carried out.

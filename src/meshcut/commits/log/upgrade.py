@@ -95,6 +95,7 @@ _ENTRY_STEPS: Steps = {
     ],
     2: [],
     3: [],
+    4: [],  # It had no `Roster`. A reader takes the machines of the last placement for one.
 }
 
 _RUN_STEPS: Steps = {
@@ -108,6 +109,7 @@ _RUN_STEPS: Steps = {
         _type_the_arguments,
     ],
     3: [],
+    4: [],
 }
 
 

@@ -2,6 +2,8 @@
 
 A commit is confirmed once its entry is synced in as many failure domains as its shards. The other machines get it a
 moment later, and other entries hold nothing up. A machine that is new, or whose disk is old, first catches up.
+Spares keep a copy too, so that as many machines as possible know who else may take over. A scrub compares each copy
+with etcd, and sends again whatever has decayed.
 """
 
 import asyncio
@@ -9,13 +11,13 @@ import contextlib
 import itertools
 import zlib
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import cast
 
 from meshcut import rpc
 from meshcut.commits.failures import BadCopy, Damaged, Fenced, LogUnavailable
-from meshcut.commits.log.local_copy import KeepLog, LogShown
-from meshcut.commits.records import LogExtent, Machine, Placement
+from meshcut.commits.log.local_copy import KeepLog, LogShown, ShowLog
+from meshcut.commits.records import LogExtent, Machine, Placement, Roster
 from meshcut.commits.replication.lines import Lines
 from meshcut.commits.replication.recount import CHECK_WANTED_EVERY_S, Shortfall
 from meshcut.commits.shards.peers import SILENCE_S
@@ -27,6 +29,8 @@ CATCHING_UP_AT_ONCE = 8
 FIRST_MACHINES = 32
 OTHERS_WAIT_S = 0.004
 """This many machines get an entry at once. The others would delay a recovery, and wait this long for each machine."""
+SCRUB_SHARE, LONGEST_PAUSE_S = 0.02, 10.0
+"""The share of the time in which a scrub of a long log works, and its longest pause."""
 
 
 @dataclass
@@ -40,6 +44,8 @@ class _Link:
     """How much of the log it has confirmed."""
     problem: str = ""
     task: asyncio.Task[None] | None = None
+    unchecked: Mapping[int, bytes] = field(default_factory=dict)
+    """The entries that the scrub has yet to compare with its copy."""
 
     @property
     def is_busy(self) -> bool:
@@ -47,13 +53,16 @@ class _Link:
 
 
 class LogCopier:
-    """Sends the log's entries to the machines of the latest placement. It belongs to one event loop."""
+    """Sends the log's entries to the machines that are present. It belongs to one event loop."""
 
     def __init__(self, log: CopiedLog, run: str, lines: Lines) -> None:
         self.confirmed = 0
         """The greatest `LogExtent.committed` that has had all its copies."""
+        self.restored_on = ""
+        """A machine that has been seen to belong to a restored log. This one has then been given up."""
         self._log, self._run, self._lines = log, run, lines
         self._placement = Placement(())
+        self._present: tuple[Machine, ...] = ()
         self._links: dict[tuple[str, rpc.Address], _Link] = {}
         self._extent = LogExtent()
         self._recent: Mapping[int, bytes] = {}
@@ -67,10 +76,23 @@ class LogCopier:
         self._others_due: asyncio.TimerHandle | None = None
 
     def place(self, placement: Placement) -> None:
-        """Takes the machines that keep copies from now on. Each verifies what it has."""
-        self._placement, earlier = placement, self._links
-        machines = {(one.name, one.address): one for one in (*placement.heirs, *placement.machines)}
-        self._links = {key: _Link(machine) for key, machine in machines.items()}
+        """Takes the machines whose copies confirm commits from now on. Each verifies what it has."""
+        self._placement = placement
+        self._link(keeps_links=False)
+
+    def include(self, present: Iterable[Machine]) -> None:
+        """Takes all the machines that can keep a copy now, with or without ranks."""
+        if (present := tuple(present)) != self._present:
+            self._present = present
+            self._link(keeps_links=True)
+
+    def _link(self, keeps_links: bool) -> None:
+        placed = (*self._placement.heirs, *self._placement.machines)
+        taken = {one.address for one in placed} | {one.name for one in self._placement.machines}
+        spares = (Machine(one.name, one.address, ()) for one in self._present if not {one.name, one.address} & taken)
+        machines, earlier = {(one.name, one.address): one for one in (*spares, *placed)}, self._links
+        kept = {key: earlier.pop(key) for key in machines.keys() & earlier.keys() if keeps_links}
+        self._links = {key: kept.get(key) or _Link(machine) for key, machine in machines.items()}
         by_domain: dict[str, list[_Link]] = {}
         for link in self._links.values():
             by_domain.setdefault(link.machine.domain, []).append(link)
@@ -97,7 +119,7 @@ class LogCopier:
 
     def _start(self, links: Iterable[_Link]) -> None:
         for link in links:
-            if link.length < self._extent.length and not link.is_busy:
+            if (link.length < self._extent.length or link.unchecked) and not link.is_busy:
                 link.task = asyncio.create_task(self._update(link))
 
     async def confirm(self, is_wanted: Callable[[], bool] = lambda: True) -> Shortfall | None:
@@ -127,6 +149,33 @@ class LogCopier:
         self._start_all()
         await self._wait(lambda: any(link.is_busy for link in self._links.values()), patience_s)
 
+    async def scrub(self) -> None:
+        """Compares every copy with the whole log, a part at a time. If etcd is away, the rest is left for next time."""
+        start, loop = 0, asyncio.get_running_loop()
+        with contextlib.suppress(LogUnavailable, Damaged, Fenced):
+            while self._links and start < (length := self._extent.length):
+                began_at, part = loop.time(), await asyncio.to_thread(self._log.read_entries, start, length)
+                for link in self._links.values():
+                    link.unchecked = part
+                self._start(self._links.values())
+                await self.settle()
+                if (start := max(part, default=length) + 1) < length:
+                    await asyncio.sleep(min((loop.time() - began_at) / SCRUB_SHARE, LONGEST_PAUSE_S))
+
+    async def look_for_restoration(self, roster: Roster) -> None:
+        """Asks the machines that are missing whether they have gone on with a restored log, and sets `restored_on`.
+
+        Otherwise a leader that was only cut off could go on with new machines, of which no restoration could know.
+        """
+
+        async def ask(machine: Machine) -> None:
+            with contextlib.suppress(BadCopy, rpc.ChannelClosed, TimeoutError):
+                shown = await self._lines.ask(machine.address, ShowLog(self._run), LogShown)
+                if shown.sealed >= self._extent.length > 0:
+                    self.restored_on = shown.machine or machine.name
+
+        await asyncio.gather(*(ask(one) for one in roster.machines if (one.name, one.address) not in self._links))
+
     async def _wait(self, is_pending: Callable[[], bool], patience_s: float) -> None:
         deadline = asyncio.get_running_loop().time() + patience_s
         while is_pending() and asyncio.get_running_loop().time() < deadline:
@@ -138,7 +187,7 @@ class LogCopier:
         """Brings one copy up to date, or gives up until the log next grows."""
         try:
             link.problem = ""
-            while link.length < self._extent.length or await self._send_files(link):
+            while link.length < self._extent.length or await self._check(link) or await self._send_files(link):
                 await self._send_entries(link)
                 self._news.set()
         except BadCopy as fault:
@@ -165,6 +214,18 @@ class LogCopier:
         link.length = min(link.shown.length, extent.length)
         if link.length == after < extent.length:
             raise BadCopy(f"cannot catch up, since etcd lacks entry {extent.length - 1}")
+
+    async def _check(self, link: _Link) -> bool:
+        """Mends the entries that the scrub finds wanting, and returns whether the copy is behind the log now."""
+        if not (part := link.unchecked):
+            return False
+        link.unchecked, name = {}, link.machine.name
+        checksums = {index: zlib.crc32(data) for index, data in part.items()}
+        link.shown = await self._ask(link, KeepLog(self._run, name, self._extent, link.length, {}, checksums=checksums))
+        if entries := {index: part[index] for index in link.shown.lacks if link.shown.length >= link.length}:
+            link.shown = await self._ask(link, KeepLog(self._run, name, self._extent, link.length, entries))
+        link.length = min(link.length, link.shown.length)
+        return link.length < self._extent.length
 
     async def _send_files(self, link: _Link) -> bool:
         """Sends the files that the copy lacks, and returns whether the log has grown meanwhile."""

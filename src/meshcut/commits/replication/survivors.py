@@ -1,74 +1,93 @@
-"""Reads a commit log from the machines' copies when etcd has lost it, and puts it back into etcd.
+"""Reads a commit log from the machines' copies, and says whether those are sure to have every confirmed commit.
 
-A commit is confirmed only once `copies` failure domains have its entry. So if the machines that do not answer are all
-in fewer domains than that, one that answers has the latest confirmed commit. With two copies, and racks a and b:
+A commit is confirmed only once `copies` failure domains have its entry. So if the machines that cannot vouch for their
+copies are all in fewer domains than that, one that can has the latest confirmed commit. With two copies, and racks
+a and b:
 
     heard      not heard    the longest copy that was heard
     b1, b2     a1, a2       has every confirmed commit
     b1         a1, a2, b2   may lack one that only a1 and b2 have, so the user must name the step
 
-For the same reason, sealing the copies that were heard keeps the old log's leader from confirming anything more.
+The log's `Roster` says which machines there are. But a copy that is old knows nothing of those that joined while it was
+away. So unless every machine that it names is heard, the user or the launcher must list all that are left, and each of
+those must answer.
 """
 
 import contextlib
-import secrets
 import sys
-import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
+from meshcut.commits import last_seen
 from meshcut.commits.disk import Disk
-from meshcut.commits.failures import BadCopy, Damaged, Unreachable
+from meshcut.commits.failures import BadCopy, Damaged
 from meshcut.commits.log import entries
-from meshcut.commits.log.local_copy import JUMP, GetLog, KeepLog, LogPart, LogShown, ShowLog
+from meshcut.commits.log.local_copy import GetLog, KeepLog, LogPart, LogShown, ShowLog
 from meshcut.commits.log.log import CommitLog
-from meshcut.commits.records import LogExtent, Machine
+from meshcut.commits.records import LogExtent, Machine, Placement
 from meshcut.commits.shards.peers import Peers, expect
-from meshcut.commits.storages.directories import ROSTER_FILE, LocalDisks, etcd_log
-from meshcut.errors import BadInput
+from meshcut.commits.storages.directories import ROSTER_FILE, LocalDisks
 from meshcut.rpc import Address, ChannelClosed, Secret
 
 ASKED_AT_ONCE = 32
 MOST_NAMED = 8
+LIST_THEM = "Run `meshcut serve` on every machine that is left, spares included, and list their addresses in --from."
 
 Source = Address | None
 """Where a copy is offered. None stands for this machine's own directory."""
 
 
+class Known(NamedTuple):
+    """What a launcher knows of a run, besides the log and its copies."""
+
+    run: str = ""
+    seen: LogExtent = LogExtent()
+    """How far the log has come at least."""
+    machines: Sequence[str] = ()
+    """Machines that may have worked for the run, whether or not the copies know of them."""
+    names: Mapping[Address, str] = {}
+    """Which machine is at each address that is listed."""
+    loss: str = ""
+    """Why etcd is not even to be asked, if so."""
+
+
 class Survivors(LocalDisks):
     """A run on local disks as its machines' copies show it. It is also the `EntryStore` of that log, for reading.
 
-    `servers` are the addresses to ask, by default those that the copies name. `expected` are machines that may have
-    worked for the run, whether or not the copies know of them.
+    `servers` are the addresses of all the machines that are left. Without them, it asks those that the copies name.
     """
 
     def __init__(
-        self,
-        storage: LocalDisks,
-        secret: Secret | None,
-        servers: Sequence[Address] = (),
-        expected: Iterable[str] = (),
-        run: str = "",
+        self, storage: LocalDisks, secret: Secret | None, servers: Sequence[Address] = (), known: Known = Known()
     ) -> None:
         super().__init__(storage.run_dir, storage.etcd)
+        self.run = known.run or storage.run_id
+        self.shown: dict[Source, LogShown] = {}
+        self.entries: dict[int, bytes] = {}
+        self.files: dict[str, bytes] = {}
         self._shards = storage.shards()
-        self._run = run or min(self._shards.labels(), default="")
         self._peers = Peers(secret, open_connections=sys.maxsize) if secret else None
-        self._servers, self._expected = servers, tuple(expected)
-        self._heard: dict[Source, LogShown] = {}
-        self._entries: dict[int, bytes] = {}
-        self._files: dict[str, bytes] = {}
+        self.servers, self._known = servers, known
+        self._silent: dict[Source, str] = {}
+        self._refusals: dict[Source, str] = {}
         self._length = 0
-        self._is_frozen = False
+        self._is_sealed = False
 
     @property
     def heard(self) -> list[str]:
         """The machines whose copies have been read."""
-        return sorted({shown.machine for shown in self._heard.values()})
+        return sorted({shown.machine for shown in self.shown.values()} - {""})
+
+    @property
+    def extent(self) -> LogExtent:
+        """How far the run's latest log has come at least, by all that the launcher and the machines have said."""
+        extent = self._known.seen
+        for shown in self.shown.values():
+            extent |= shown.extent
+        return extent
 
     def close(self) -> None:
         """Closes the connections."""
@@ -77,69 +96,50 @@ class Survivors(LocalDisks):
 
     def open_log(self, *, skip_damaged: bool = False, disk: Disk | None = None) -> CommitLog:
         """Opens the longest copy that can be found. It is empty if there is none."""
-        return CommitLog(self, skip_damaged=skip_damaged, etcd_name=self.etcd.name, run_id=self._run)
+        return CommitLog(self, skip_damaged=skip_damaged, etcd_name=self.etcd.name, run_id=self.run)
 
     def read_file(self, name: str) -> bytes:
-        if name not in self._files:
+        if name not in self.files:
             raise FileNotFoundError(name)
-        return self._files[name]
+        return self.files[name]
 
     def doubt(self, log: CommitLog) -> str:
-        """Says which machines may have confirmed a later commit than this log has, if any may."""
-        roster = msgspec.json.decode(self._files.get(ROSTER_FILE, b"{}"), type=dict[str, str])
-        placement = log.last_placement
-        domains = {name: name for name in self._expected} | roster
-        domains |= {machine.name: machine.domain for machine in (placement.machines if placement else ())}
-        unheard = {name: domain for name, domain in domains.items() if domain and name not in self.heard}
-        if placement and len(set(unheard.values())) < placement.copies:
-            return ""
-        latest = f"step {log.latest.step}" if log.latest else "no commit"
-        return (
-            f"The copies of the commit log on {_listed(self.heard)} end with {latest}. But a later commit may be on "
-            f"{_listed(sorted(unheard))}, whose copies are out of reach."
-        )
+        """Says why a later commit than this log has may have been confirmed, or returns "" if none can have been."""
+        ending = f"The copies of the commit log on {_listed(self.heard)} end with {describe_latest(log)}."
+        if silence := self.silence():
+            return f"{ending} But a later commit may be on a machine that is listed: {silence}"
+        missing, placement = self._missing(log), log.last_placement
+        if missing and (not placement or len(set(missing.values())) >= placement.copies):
+            why = "".join(f" The copy at {source or self.run_dir} {fault}." for source, fault in self._refusals.items())
+            return (
+                f"{ending} But a later commit may be on {_listed(sorted(missing))}, whose copies are out of reach.{why}"
+            )
+        if missing and not self.servers:
+            return f"{ending} But they may be behind those of machines that have joined since."
+        if max(self.extent.committed, last_seen.recall(self.run_dir, self.run).committed) > log.extent.committed:
+            return f"{ending} But the run is known to have gone on since, on machines that are out of reach."
+        return ""
 
-    def is_in_etcd(self, copied: CommitLog) -> bool:
-        """Returns whether etcd has all of the log that the copies show, and none of them has been sealed against it."""
-        try:
-            log = CommitLog(etcd_log(self.etcd))
-            _ = log.run, log.checkpoint()
-        except Damaged:
-            return False
-        sealed = max((shown.sealed for shown in self._heard.values()), default=0)
-        return log.run_id == self._run and not (copied.extent | LogExtent(sealed)).exceeds(log.extent)
+    def silence(self) -> str:
+        """Names the listed addresses that give no answer. Their machines may be any, and so may know anything."""
+        silent = [self._known.names.get(address, str(address)) for address in self.servers if address in self._silent]
+        return f"{_listed(silent)} {'gives' if len(silent) == 1 else 'give'} no answer." if silent else ""
 
-    def restore(self, step: int | None = None) -> CommitLog:
-        """Seals the copies, puts the log into etcd, and returns it. It may be repeated after any failure.
-
-        It raises Unreachable if a confirmed commit could be lost by that, unless the user has named the last `step`.
-        """
-        found = self.etcd_as_it_is().run_id
-        if found not in ("", self._run):
-            raise BadInput(f"etcd knows another run as {self.etcd.name}. Give this one a new --etcd-name.")
-        self.open_certain_log(step)
-        start = (self._length // JUMP + 2) * JUMP
-        self._heard, self._is_frozen = self._show(self._heard, seals_below=start), True
-        self._fetch()
-        log = self.open_certain_log(step)
-        first = _first_entry(log, start)
-        extent = LogExtent(start + 1, log.extent.committed)
-        for source, shown in self._heard.items():
-            if shown.length == self._length:  # The next restoration then jumps further. The others catch up later.
-                self._keep(source, KeepLog(self._run, shown.machine, extent, shown.length, {start: first}))
-        self.refill(self._entries | {start: first}, self._files)
-        return self.etcd_as_it_is()
-
-    def open_certain_log(self, step: int | None) -> CommitLog:
-        """Opens the log, provided that it has every confirmed commit, or has the step that the user has named."""
-        log = self.open_log()
-        if not log.extent.length:
-            raise Unreachable("No machine that answers has a copy of the run's commit log.")
-        if step is not None:
-            log.checkpoint(step or None)
-        elif doubt := self.doubt(log):
-            raise Unreachable(doubt)
-        return log
+    def _missing(self, log: CommitLog) -> dict[str, str]:
+        """Returns the failure domain of each machine that may have confirmed a commit which no copy here shows."""
+        launchers = msgspec.json.decode(self.files.get(ROSTER_FILE, b"{}"), type=dict[str, str])
+        placed = {one.name for one in (log.last_placement or Placement(())).machines}
+        domains = {name: name for name in self._known.machines} | launchers
+        domains |= {
+            one.name: one.domain for one in log.roster.machines if launchers.get(one.name) != "" or one.name in placed
+        }
+        for source in self.servers:
+            shown = self.shown.get(source, LogShown())
+            if not shown.has_caught_up:  # It may have been emptied.
+                name = shown.machine or self._known.names.get(source, str(source))
+                domains.setdefault(name, name)
+        vouching = {shown.machine for shown in self.shown.values() if shown.has_caught_up}
+        return {name: domain for name, domain in domains.items() if domain and name not in vouching}
 
     # The `EntryStore`.
 
@@ -149,13 +149,13 @@ class Survivors(LocalDisks):
 
     def read(self, index: int) -> bytes | None:
         """Returns an entry from the copies that have been fetched."""
-        return self._entries.get(index)
+        return self.entries.get(index)
 
     def last(self) -> int:
         """Asks the machines again, and returns the highest index that any has."""
         asked: set[Source] = set()
-        while not self._is_frozen and (sources := self._sources() - asked):
-            self._heard |= self._show(sources)
+        while not self._is_sealed and (sources := self._sources() - asked):
+            self._show(sources)
             asked |= sources
             self._fetch()
         return self._length - 1
@@ -166,47 +166,75 @@ class Survivors(LocalDisks):
 
     # Asking the machines.
 
-    def _sources(self) -> set[Source]:
-        if self._servers or not self._peers:
-            return {None, *self._servers}
-        placement = None
-        with contextlib.suppress(Damaged):
-            placement = CommitLog(_Fetched(self._entries), skip_damaged=True).last_placement
-        return {None, *(one.address for one in ((*placement.machines, *placement.heirs) if placement else ()))}
+    def survey(self, machines: Iterable[Machine]) -> None:
+        """Asks only how far the copies go: those that are listed, or else those of these machines."""
+        if self._peers:
+            self._show({*self.servers} or {machine.address for machine in machines})
 
-    def _show(self, sources: Iterable[Source], seals_below: int = 0) -> dict[Source, LogShown]:
-        def ask(source: Source) -> tuple[Source, LogShown]:
-            with contextlib.suppress(BadCopy, ChannelClosed):
-                return source, self._ask(source, ShowLog(self._run, seals_below), LogShown, self._shards.show_log)
-            return source, LogShown()
+    def seal(self, below: int) -> str:
+        """Has the copies that were heard take nothing more from the log, and reads them again. Returns any failure."""
+        names, self._is_sealed = {source: one.machine for source, one in self.shown.items() if one.machine}, True
+        self._show(names, below)
+        for source, name in names.items():
+            if source in self._silent or source in self._refusals:
+                return f"The copy of the commit log on {name} {self._refusals.get(source, 'no longer answers')}."
+        self._fetch()
+        return ""
+
+    def keep(self, source: Source, request: KeepLog) -> LogShown:
+        """Adds to one copy. It raises BadCopy or ChannelClosed."""
+        shown: LogShown = self._ask(source, request, LogShown, self._shards.keep_log)
+        return shown
+
+    def _sources(self) -> set[Source]:
+        if self.servers or not self._peers:
+            return {None, *self.servers}
+        machines: list[Machine] = []
+        with contextlib.suppress(Damaged):
+            log = CommitLog(_Fetched(self.entries), skip_damaged=True)
+            machines += placement.heirs if (placement := log.last_placement) else ()
+            machines += log.roster.machines
+        return {None, *(machine.address for machine in machines)}
+
+    def _show(self, sources: Iterable[Source], seals_below: int = 0) -> None:
+        def ask(source: Source) -> None:
+            self._silent.pop(source, None)
+            self._refusals.pop(source, None)
+            try:
+                self.shown[source] = self._ask(source, ShowLog(self.run, seals_below), LogShown, self._shards.show_log)
+            except BadCopy as fault:
+                self._refusals[source] = str(fault)
+            except ChannelClosed as error:
+                self._silent[source] = str(error)
 
         with ThreadPoolExecutor(ASKED_AT_ONCE) as threads:
-            return {source: shown for source, shown in threads.map(ask, sources) if shown.machine}
+            list(threads.map(ask, sources))
 
     def _fetch(self) -> None:
         """Reads the longest copy, and then others for as long as an entry or a file is missing."""
-        self._length = max([self._length, *(shown.length for shown in self._heard.values())])
-        files = {name for shown in self._heard.values() for name in shown.files}
-        for source in sorted(self._heard, key=lambda each: -self._heard[each].length):
-            if files <= self._files.keys() and _Fetched(self._entries).has_all_commits(self._length):
+        self._length = max([self._length, *(shown.length for shown in self.shown.values())])
+        files = {name for shown in self.shown.values() for name in shown.files}
+        for source in sorted(self.shown, key=lambda each: (-self.shown[each].length, self.shown[each].machine)):
+            if files <= self.files.keys() and _Fetched(self.entries).has_all_commits(self._length):
                 return
             with contextlib.suppress(BadCopy, ChannelClosed):
                 self._fetch_from(source)
 
     def _fetch_from(self, source: Source) -> None:
+        """Two copies that differ in an entry are of two histories. The shorter must then fill no gap of the other."""
+        found: dict[int, bytes] = {}
+        files: dict[str, bytes] = {}
         start = 0
-        while (part := self._ask(source, GetLog(self._run, start), LogPart, self._shards.log_copy.read)).entries:
+        while (part := self._ask(source, GetLog(self.run, start), LogPart, self._shards.log_copy.read)).entries:
             wanted = {index: data for index, data in part.entries.items() if index < self._length}
-            self._entries |= {index: data for index, data in wanted.items() if entries.is_intact(data, index)}
-            is_longest = self._heard[source].length == self._length
-            self._files = self._files | part.files if is_longest else part.files | self._files
-            start = max(part.entries) + 1
-
-    def _keep(self, source: Source, request: KeepLog) -> None:
-        try:
-            self._ask(source, request, LogShown, self._shards.keep_log)
-        except (BadCopy, ChannelClosed) as fault:
-            raise Unreachable(f"The copy of the commit log on {request.machine} {fault}. Try again.") from None
+            found |= {index: data for index, data in wanted.items() if entries.is_intact(data, index)}
+            files, start = files | part.files, max(part.entries) + 1
+        is_longer = max(found, default=-1) > max(self.entries, default=-1)
+        if all(self.entries.get(index, data) == data for index, data in found.items()):
+            self.entries |= found
+        elif is_longer:
+            self.entries = found
+        self.files = self.files | files if is_longer else files | self.files
 
     def _ask(self, source: Source, request: Any, kind: type, here: Callable[[Any], Any]) -> Any:
         if source is None:
@@ -238,19 +266,15 @@ class _Fetched:
         """Returns whether the log has this length, and all that its kept commits need."""
         try:
             log = CommitLog(self)
-            _ = log.run, log.placement, log.checkpoint(), log.commits
+            _ = log.run, log.placement, log.roster, log.commits
+            return log.extent.length == length and not log.damaged_steps()
         except Damaged:
             return False
-        return log.extent.length == length
 
 
-def _first_entry(log: CommitLog, index: int) -> bytes:
-    """Returns the entry with which a restored log goes on. Its generation is beyond any that the old log may have."""
-    if log.extent.length > index:
-        raise Unreachable("Another command is restoring the commit log. Try again when it has ended.")
-    head = replace(log.head, generation=log.generation + JUMP, leader="", ended_at=None)
-    body = entries.NewGeneration("", "the log was restored from its copies", time_ms=int(time.time() * 1000))
-    return entries.encode_readable(entries.Entry(entries.FORMAT, index, secrets.token_hex(8), 0, head, body))
+def describe_latest(log: CommitLog) -> str:
+    """Returns the words for a log's latest commit."""
+    return f"step {latest.step}" if (latest := log.retained.latest) else "no commit"
 
 
 def _listed(names: Sequence[str]) -> str:

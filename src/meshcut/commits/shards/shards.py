@@ -169,13 +169,13 @@ class Shards:
                 raise BadCopy("is not there, since that directory does not hold the run")
         except (WrongDirectory, OSError) as error:
             raise BadCopy(f"cannot be written: {error}") from None
-        return self.log_copy.add(request)
+        return self.log_copy.add(request, self.log_extent())
 
     def show_log(self, request: ShowLog) -> LogShown:
         """Describes this directory's copy of the log. After a seal, the old log's leader can delete nothing here."""
-        shown = self.log_copy.show(request)
+        shown = self.log_copy.show(request, self.log_extent())
         if request.seals_below and shown.machine:
-            self.note_log_extent(LogExtent(request.seals_below))
+            self.note_log_extent(LogExtent(request.seals_below + 1))
         return shown
 
     def labels(self) -> set[str]:

@@ -14,10 +14,10 @@ import msgspec
 
 from meshcut.commits import locks
 from meshcut.commits.disk import Disk, publish
-from meshcut.commits.etcd_settings import Etcd, copied_from, remember_etcd, remembered_name
+from meshcut.commits.etcd_settings import Etcd, copied_from, remember_etcd, remembered_name, remembered_run
 from meshcut.commits.failures import Damaged, LogUnavailable, WrongDirectory
 from meshcut.commits.log import entries, local_copy
-from meshcut.commits.log.local_copy import PART_ENTRIES
+from meshcut.commits.log.local_copy import PART_ENTRIES, era_of
 from meshcut.commits.log.log import CommitLog
 from meshcut.commits.records import Checkpoint, Commit, Identity, LogExtent, Placement, Save
 from meshcut.commits.shards.shards import Shards
@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 ROSTER_FILE = "roster"
 """A launcher's list of the machines that may work for a run, as JSON, each with its failure domain or with "" if it has
 left the run."""
+_MOST_ENTRIES = 999_999_999
 ETCD_START_S = 300.0
 """How long a command that starts waits for etcd. There is a limit because its address may be wrong."""
 
@@ -114,9 +115,14 @@ class LocalDisks(_Directory):
     def flags(self) -> list[str]:
         return [self.etcd.flags]
 
-    def remember(self) -> None:
+    @property
+    def run_id(self) -> str:
+        """The run that this directory has worked for or has submitted, or "" if there is none."""
+        return min(self.shards().labels(), default="") or remembered_run(self._path, self.etcd.name)
+
+    def remember(self, run_id: str = "") -> None:
         if not copied_from(self._path):  # An agent may use a copy, which must not then pass for the original.
-            remember_etcd(self.run_dir, self.etcd)
+            remember_etcd(self.run_dir, self.etcd, run_id or self.run_id)
 
     def kept_commits(self, run_id: str) -> list[tuple[Commit, Placement | None]]:
         """Reads them from etcd, and never touches this machine's disk."""
@@ -126,9 +132,15 @@ class LocalDisks(_Directory):
 
     def open_log(self, *, skip_damaged: bool = False, disk: Disk | None = None) -> CommitLog:
         try:
-            return super().open_log(skip_damaged=skip_damaged, disk=disk)
+            log = super().open_log(skip_damaged=skip_damaged, disk=disk)
+            if not skip_damaged and (run_id := remembered_run(self._path, self.etcd.name)) not in ("", log.run_id):
+                raise Damaged(
+                    f"{self._path} stands for the run {run_id}, whose commit log etcd does not have as "
+                    f"{self.etcd.name}. Restore the log, or use a new run directory."
+                )
+            return log
         except Damaged as error:
-            raise Damaged(f"{error}{self._advice_on_loss()}") from None
+            raise Damaged(f"{error}{self.advice_on_loss}") from None
 
     @property
     def copied_log(self) -> CopiedLog:
@@ -136,14 +148,27 @@ class LocalDisks(_Directory):
 
     def etcd_as_it_is(self) -> CommitLog:
         """Opens the commit log without comparing it with this machine's disk."""
-        return CommitLog(etcd_log(self.etcd), skip_damaged=True, etcd_name=self.etcd.name)
+        return CommitLog(self._connect(), skip_damaged=True, etcd_name=self.etcd.name)
+
+    def floor_in_etcd(self) -> int:
+        """Returns the index below which etcd takes no entry of this run's."""
+        return self._etcd_log.floor()
+
+    def run_in_etcd(self) -> str:
+        """Returns the id of the run whose entries etcd has under this name, even of a part of them, or ""."""
+        found = self._etcd_log.scan(0, _MOST_ENTRIES, PART_ENTRIES)
+        ids = (entries.decode(data, index).head.run_id for index, data in found if entries.is_intact(data, index))
+        return next(filter(None, ids), "")
 
     def read_entries(self, start: int, stop: int) -> dict[int, bytes]:
         """Returns the first intact entries that etcd has in a range. Most of those below its floor are deleted."""
         floor, found = self._etcd_log.floor(), dict(self._etcd_log.scan(start, stop, PART_ENTRIES))
         end = max(found) + 1 if len(found) == PART_ENTRIES else stop
         intact = {index: data for index, data in found.items() if entries.is_intact(data, index)}
-        for index in {*found, *range(max(start, floor), end)} - intact.keys():  # Another member may have it.
+        for index in {
+            *found,
+            *range(max(start, floor, era_of(end)), end),
+        } - intact.keys():  # Another member may have it.
             if entries.is_intact(data := self._etcd_log.read(index) or b"", index):
                 intact[index] = data
         return intact
@@ -159,25 +184,37 @@ class LocalDisks(_Directory):
                 files[name] = self.read_file(name)
         return files
 
-    def refill(self, log: Mapping[int, bytes], files: Mapping[str, bytes]) -> None:
-        """Writes a whole log into etcd. Its last entry comes last, and then no other writer can add one below that."""
+    def refill(self, log: Mapping[int, bytes], files: Mapping[str, bytes]) -> bool:
+        """Writes a whole log into etcd, and returns False if another command has written another last entry.
+
+        The floor rises first. No other writer can add an entry from then on, and until the last entry is there, every
+        reader finds the log damaged.
+        """
         self._etcd_log.await_founding()
+        self._etcd_log.compact(last := max(log), ())
         for name, data in files.items():
             self.write_file(name, data)
-        for index in sorted(log):
+        for index in sorted(log.keys() - {last}):
             self._etcd_log.put(index, log[index])
-        self._etcd_log.compact(max(log), ())
+        return self._etcd_log.create(last, log[last]) or self._etcd_log.read(last) == log[last]
+
+    def _connect(self) -> "EtcdLog":
+        return etcd_log(self.etcd)
 
     @functools.cached_property
     def _etcd_log(self) -> "EtcdLog":
-        return etcd_log(self.etcd)
+        return self._connect()
 
-    def _advice_on_loss(self) -> str:
-        if not os.path.exists(self._path / local_copy.FILE_NAME):
+    @property
+    def advice_on_loss(self) -> str:
+        """How to put back a log that etcd has lost, as a last line for a message."""
+        has_copy = os.path.exists(self._path / local_copy.FILE_NAME)
+        if not has_copy and (self.shards().labels() or not self.run_id):
             return ""
         return (
             "\nThe machines have copies of the log. To put it back, run `meshcut serve` on each that is left, and then "
-            f"here: meshcut restore {self._path} {self.etcd.flags} --secret-file FILE --from HOST:PORT,..."
+            f"{'here' if has_copy else 'on one of them'}: meshcut restore {self._path} {self.etcd.flags} "
+            "--secret-file FILE --from HOST:PORT,..."
         )
 
     def _evidence(self, shards: Shards) -> tuple[list[Save], LogExtent, set[str]]:
@@ -190,7 +227,7 @@ class LocalDisks(_Directory):
         with contextlib.suppress(OSError):
             if Disk().names(self._path / "log"):
                 raise BadInput(f"The log of {self._path} is in that directory, not in etcd. Leave out --etcd.")
-        log = CommitLog(etcd_log(self.etcd), skip_damaged=skip_damaged, etcd_name=self.etcd.name)
+        log = CommitLog(self._connect(), skip_damaged=skip_damaged, etcd_name=self.etcd.name)
         if log.run_id and labels - {log.run_id}:
             raise BadInput(
                 f"{self._path} belongs to another run than the one that etcd knows as {self.etcd.name}. "
@@ -259,7 +296,7 @@ class LocalDisks(_Directory):
     def claim(self, identity: Identity | None) -> None:
         super().claim(identity)
         with contextlib.suppress(OSError):  # The log is in etcd, and the run needs no room on this disk.
-            remember_etcd(self._path, self.etcd)
+            remember_etcd(self._path, self.etcd, identity.run if identity else "")
 
     def read_file(self, name: str) -> bytes:
         from meshcut.commits.etcd.attachments import Attachment  # It needs an extra, which most runs do without.

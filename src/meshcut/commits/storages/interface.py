@@ -77,8 +77,8 @@ class Storage(abc.ABC):
         """The flags with which another command reaches that service."""
         return []
 
-    def remember(self) -> None:  # noqa: B027
-        """Notes in `run_dir` where the log is, so that later commands need no such flags."""
+    def remember(self, run_id: str = "") -> None:  # noqa: B027
+        """Notes in `run_dir` where the log is, and whose, so that later commands need no such flags."""
 
     # The shards and the log.
 

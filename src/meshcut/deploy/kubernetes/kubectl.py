@@ -12,8 +12,7 @@ from meshcut.deploy.kubernetes.manifests import SECRET_FILE, Manifest, Workload
 from meshcut.deploy.kubernetes.pod import PROJECT_KEY
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import Secret
-from meshcut.storage.kinds import cache_folder
-from meshcut.storage.permissions import make_own_directory, write_own_file
+from meshcut.storage.user_cache import cache_folder, write_cached
 
 
 def job_of(workload: Workload, patch: Path | None) -> Manifest:
@@ -43,9 +42,11 @@ def describe(workload: Workload, job: Manifest) -> str:
 
 def _kept_for_secret(workload: Workload) -> str:
     """Returns a file in the user's cache that holds the project's copy. Each run has one, which a dry run replaces."""
-    make_own_directory(folder := cache_folder("kubernetes"), 0o700)
-    write_own_file(folder / workload.name, workload.project)
-    return str(folder / workload.name)
+    try:
+        write_cached(path := cache_folder("kubernetes") / workload.name, workload.project)
+    except OSError as error:
+        raise BadInput(f"Cannot keep the project's copy in your cache: {error}\nSet XDG_CACHE_HOME.") from None
+    return str(path)
 
 
 def submit(workload: Workload, job: Manifest, secret: Secret) -> None:

@@ -120,7 +120,7 @@ def _write_files(request: slurm.Request, storage: commits.Storage) -> Path:
     """Writes the note of any etcd and the batch script, and returns the script's path."""
     script = slurm.folder_of(request.run_dir) / slurm.SCRIPT_NAME
     try:
-        storage.remember()
+        storage.remember(request.run_id)
         with open(script, "w", opener=no_follow) as file:
             file.write(slurm.batch_script(request))
     except OSError as error:

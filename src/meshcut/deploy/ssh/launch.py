@@ -17,16 +17,17 @@ import shlex
 import signal
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from meshcut import commits
 from meshcut.commits.locks import in_use
+from meshcut.commits.replication import restoration
 from meshcut.commits.replication.survivors import Survivors
 from meshcut.commits.storages.directories import ROSTER_FILE, LocalDisks
-from meshcut.deploy.mandate import Mandate, only_submission, refuse_another_run, supersede
+from meshcut.deploy.mandate import Mandate, note_latest, only_submission, refuse_another_run, supersede
 from meshcut.deploy.roles import Report, Submission, coordinators_for, flag_value, say, storage_choices
 from meshcut.deploy.ssh.connection import Connection, kept
 from meshcut.deploy.ssh.holdings import Holding, holding_of
@@ -97,10 +98,11 @@ class Launch:
         self._run_id, self._note = _identify(found, earlier), None
         noted = earlier.members if earlier else ()
         facts = {} if bucket_url(run_dir) else found.with_domains(self._domains)
-        self._sites = sites = LogSites(run_dir, facts, noted, is_lone=len(self._hosts) < ETCD_MEMBERS)
-        has_runs = any(disk.has_runs for disk in sites.disks.values())
+        seen = earlier.extent if earlier else commits.LogExtent()
+        self._sites = sites = LogSites(run_dir, facts, noted, len(self._hosts) < ETCD_MEMBERS, seen)
+        has_runs = any(disk.has_runs for disk in sites.all_disks.values())
         self._is_new = not (self._run_id or has_runs or (earlier and not sites.disks))
-        runs_etcd = bool(found.has_local_disks or noted or sites.disks or is_local) and not wishes.labs_etcd
+        runs_etcd = bool(found.has_local_disks or noted or sites.all_disks or is_local) and not wishes.labs_etcd
         self._loss = ""
         """Why etcd cannot start again, if the log is to be restored into a new one."""
         try:
@@ -120,14 +122,18 @@ class Launch:
         if members or earlier or not found.is_seen_here:
             path = wishes.secret_file or (earlier.secret_file if earlier else Path(run_dir, "secret"))
             note = HostedRun(run_dir, self._hosts, os.path.abspath(path), dict(wishes.settings), members)
-            self._note = replace(note, run_id=self._run_id, has_labs_etcd=bool(wishes.labs_etcd))
+            self._note = replace(note, run_id=self._run_id, has_labs_etcd=bool(wishes.labs_etcd), extent=seen)
 
     def run(self, plan: Plan) -> Report:
         """Runs it to its end, and returns the report with which the command is to end."""
         signals = Signals()
         with contextlib.suppress(Interrupted), signals.caught(), self._prepared(plan) as (run, mandate):
             signals.deferred = True
-            return self._keep(run, mandate, signals)
+            try:
+                return self._keep(run, mandate, signals)
+            finally:
+                if self._survey.is_own_here and not (self._note and self._note.members):
+                    note_latest(commits.storage_of(self._wishes.run_dir, self._wishes.labs_etcd))
         return Report(128 + (signals.received or 0))
 
     @contextlib.contextmanager
@@ -153,16 +159,17 @@ class Launch:
             if self._loss:
                 self._give_up_etcd(note)
             elif not self._is_new:
+                self._set_aside(self._sites.all_disks.keys() - self._sites.disks.keys())
                 note = self._with_members_spread(note)
             with self._running_etcd(note):
                 if run is None:
                     planned = plan(self._flags_for(note), [*self._flags_for(note), "--secret-file", note.secret_file])
                     run = self._checked(planned, commits.open_log(note.run_dir, note.etcd, skip_damaged=True))
                 with self._begun(note.etcd if note.members else self._wishes.labs_etcd) as mandate:
-                    self._note = replace(note, run_id=mandate.run_id)
+                    self._note = _with_extent(replace(note, run_id=mandate.run_id))
                     _with_hosts(self._note, self._earlier.hosts if self._earlier else ()).write()
                     if note.has_labs_etcd:
-                        commits.storage_of(note.run_dir, self._wishes.labs_etcd).remember()
+                        commits.storage_of(note.run_dir, self._wishes.labs_etcd).remember(mandate.run_id)
                     self._write_roster(note)
                     yield run, mandate
 
@@ -177,6 +184,8 @@ class Launch:
         if note.members:
             facts = self._survey.facts
             roster = {host.name: "" for host in (self._earlier.hosts if self._earlier else ())}
+            with contextlib.suppress(commits.Damaged):
+                roster |= {one.name: "" for one in LocalDisks(note.run_dir, note.etcd).etcd_as_it_is().roster.machines}
             for host in self._hosts:
                 roster[host.name] = (
                     self._domains.get(host) or (facts[host].domain if host in facts else "") or host.name
@@ -188,10 +197,11 @@ class Launch:
         """Yields the hosts' copies of the log, and the step that the user has named, if any."""
         step = flag_value(self._wishes.arguments, "--from-step") or ""
         noted = self._earlier.hosts if self._earlier else ()
-        expected = {host.name for host in noted} - {host.name for host in self._survey.hosts}
+        at_hand = {host.name for host in self._survey.hosts}
+        known = note.known(self._survey.facts, [host for host in noted if host.name not in at_hand])
         with note.offering(self._survey.facts) as servers:
             storage, secret = LocalDisks(note.run_dir, note.etcd), Secret.read(note.secret_file)
-            with contextlib.closing(Survivors(storage, secret, servers, expected, self._run_id)) as survivors:
+            with contextlib.closing(Survivors(storage, secret, servers, known)) as survivors:
                 try:
                     yield survivors, int(step) if step.isdecimal() else None
                 except commits.Unreachable as problem:
@@ -202,12 +212,17 @@ class Launch:
     def _give_up_etcd(self, note: HostedRun) -> None:
         """Clears the way for a new etcd, once the copies are known to have every confirmed commit."""
         with self._survivors(note) as (survivors, step):
-            self._check_survival(survivors.open_certain_log(step))
+            self._check_survival(restoration.require_certain(survivors, step))
         say(f"too little of etcd is left, so a new one begins on {', '.join(one.host.name for one in note.members)}.")
-        for host in self._sites.disks:
-            with Call(host, SetMemberAside(note.run_dir)) as call:
+        self._set_aside(self._sites.all_disks)
+
+    def _set_aside(self, hosts: Iterable[Host]) -> None:
+        """Renames these hosts' members of etcd, whose cluster has been given up, unless a command still runs them."""
+        run_dir = self._wishes.run_dir
+        for host in (each for each in hosts if not self._sites.all_disks[each].is_running):
+            with Call(host, SetMemberAside(run_dir)) as call:
                 if not call.answer(bool, ANSWER_PATIENCE_S):
-                    raise MeshcutError(f"{host.name} cannot rename {note.run_dir}/etcd: {call.last_words}")
+                    raise MeshcutError(f"{host.name} cannot rename {run_dir}/etcd: {call.last_words}")
 
     @contextlib.contextmanager
     def _running_etcd(self, note: HostedRun) -> Iterator[None]:
@@ -218,11 +233,14 @@ class Launch:
             self._earlier.write()
         founds = self._is_new or bool(self._loss)
         with note.running_etcd(self._sites.is_running, founds, self._wishes.grace_s, self._listening):
-            if note.is_behind(self._survey.facts):
+            if note.members and not self._is_new and note.find_loss(self._survey.facts):
                 with self._survivors(note) as (survivors, step):
-                    latest = survivors.restore(step).latest
-                reached = f"step {latest.step}" if latest else "no commit"
-                say(f"the commit log is back, with {reached}, from its copies on {', '.join(survivors.heard)}.")
+                    log = restoration.restore(LocalDisks(note.run_dir, note.etcd), survivors, step)
+                sources = ", ".join(survivors.heard)
+                say(f"the commit log is back, {restoration.describe_restored(log)}, from its copies on {sources}.")
+                if self._earlier:
+                    self._earlier = replace(self._earlier, run_dir=note.run_dir, extent=log.extent)
+                    self._earlier.write()
             if note.members:
                 refuse_another_run(commits.storage_of(note.run_dir, note.etcd), note.run_id)
             yield
@@ -235,7 +253,7 @@ class Launch:
                     say(f"etcd is now on {', '.join(member.host.name for member in members)}.")
                 facts, _ = ask(self._survey.hosts, run_dirs=[note.run_dir], domain=self._wishes.failure_domain)
                 facts = dataclasses.replace(self._survey, facts=self._survey.facts | facts).with_domains(self._domains)
-                self._sites = LogSites(note.run_dir, facts, members)
+                self._sites = LogSites(note.run_dir, facts, members, seen=note.extent)
         return note
 
     @contextlib.contextmanager
@@ -321,7 +339,7 @@ class Launch:
                     time.sleep(0.05)
         if self._note and any(report.progress.committed_step for report in reports):
             with contextlib.suppress(OSError):  # A commit follows the copying of all earlier ones to these hosts.
-                self._note.write()
+                _with_extent(self._note).write()
         if signals.received and any(one.has_run for one in leaders) and all(one.is_lost for one in leaders):
             raise MeshcutError(
                 "The coordinators' hosts are lost, so the last steps may not be saved. `meshcut status` shows the "
@@ -366,6 +384,14 @@ def _domains_to_declare(found: Survey, domains: Mapping[str, Sequence[Host]], ha
     if len(domains) == 1:
         return {host: host.name for host in (*found.hosts, *found.silent)}
     return {} if has_domains else {host: f"drive-of-{hosts[0].name}" for hosts in found.guests for host in hosts}
+
+
+def _with_extent(note: HostedRun) -> HostedRun:
+    """Returns the note with how far the log has come, if the hosts' etcd says so."""
+    with contextlib.suppress(commits.LogUnavailable, commits.Damaged):
+        if note.members:
+            return replace(note, extent=note.extent | LocalDisks(note.run_dir, note.etcd).etcd_as_it_is().extent)
+    return note
 
 
 def _with_hosts(note: HostedRun, hosts: Sequence[Host]) -> HostedRun:

@@ -3,8 +3,11 @@
 The disks say who the members are: they are the voters of the best log. A note may be missing, or older than the disks.
 A member that is gone is replaced from the failure domain that has the fewest, and one whose address has changed or
 whose port is taken moves. `meshcut etcd` then needs two members to be as they were, or all three disks.
+
+A host that was away while etcd was founded anew still has the old cluster's data. That is a stray, and is passed over.
 """
 
+import functools
 import random
 from collections import Counter
 from collections.abc import Mapping, Sequence, Set
@@ -13,6 +16,8 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from meshcut.commits import LogExtent
+from meshcut.commits.log.local_copy import era_of
 from meshcut.deploy.ssh.holdings import ETCD_PORTS, Holding, MemberDisk
 from meshcut.deploy.ssh.hosts import Host
 from meshcut.deploy.ssh.remote import Facts
@@ -42,12 +47,40 @@ class LogSites:
     is_lone: bool = False
     """Whether etcd has a single member, since the run has only two hosts, or one."""
 
-    @property
+    seen: LogExtent = LogExtent()
+    """How far the log has come by that note. Those of earlier releases do not say."""
+
+    @functools.cached_property
     def disks(self) -> dict[Host, MemberDisk]:
-        """The members' data, best first."""
-        found = {host: disk for host, facts in self.facts.items() if (disk := facts.holdings[self.run_dir].member)}
-        sizes = Counter(disk.history for disk in found.values() if disk.history)
-        return dict(sorted(found.items(), key=lambda each: (sizes[each[1].history], each[1].end), reverse=True))
+        """The data of the members of the run's present cluster, best first."""
+        found = self.all_disks
+        clusters = {disk.history: [at for at in found if found[at].history == disk.history] for disk in found.values()}
+        standing = {history: self._standing(hosts) for history, hosts in clusters.items() if history}
+        present = max(standing, key=standing.__getitem__, default=0)
+        if present and self._is_given_up(clusters[present]):
+            present = 0
+        own = {host: disk for host, disk in found.items() if disk.history in (0, present)}
+        return dict(sorted(own.items(), key=lambda each: (bool(each[1].history), each[1].end), reverse=True))
+
+    @property
+    def all_disks(self) -> dict[Host, MemberDisk]:
+        """The same with the strays."""
+        return {host: disk for host, facts in self.facts.items() if (disk := facts.holdings[self.run_dir].member)}
+
+    def _standing(self, hosts: Sequence[Host]) -> tuple[int, bool, int, tuple[int, int]]:
+        """Returns how likely the cluster with these disks is to be the present one. Each restoration begins an era."""
+        disks = [self.all_disks[host] for host in hosts]
+        is_noted = any(disk.address == one.address for disk in disks for one in self.noted)
+        lengths = [self.facts[host].holdings[self.run_dir].extent.length for host in hosts]
+        return era_of(max(*lengths, self.seen.length * is_noted)), is_noted, len(disks), max(one.end for one in disks)
+
+    def _is_given_up(self, hosts: Sequence[Host]) -> bool:
+        era, lengths = (
+            self._standing(hosts)[0],
+            (one.holdings[self.run_dir].extent.length for one in self.facts.values()),
+        )
+        is_unknown = self.noted and not {one.host.name for one in self.noted} & {host.name for host in hosts}
+        return era < era_of(max(self.seen.length, *lengths)) or bool(is_unknown and not (era or self.seen.length))
 
     @property
     def is_running(self) -> bool:
@@ -58,7 +91,7 @@ class LogSites:
     def have_log_copies(self) -> bool:
         """Whether any host has a copy of the log, and that log is known to have been in the hosts' own etcd."""
         holdings = [facts.holdings[self.run_dir] for facts in self.facts.values()]
-        return bool(self.noted or self.disks) and any(held.has_log_copy for held in holdings)
+        return bool(self.noted or self.all_disks) and any(held.has_log_copy for held in holdings)
 
     def choose(self, may_found: bool, adds_hosts: bool) -> tuple[Member, ...]:
         """Returns the members, or raises BadInput if they could not start. Only a submission `adds_hosts`."""
@@ -105,9 +138,10 @@ class LogSites:
 
     def afresh(self) -> tuple[Member, ...]:
         """Returns the members of a new cluster, on ports at which no member of the lost one would look for them."""
-        if any(disk.is_running for disk in self.disks.values()):
+        if any(disk.is_running for disk in self.all_disks.values()):
             raise BadInput(f"Another command is still running what is left of etcd in {self.run_dir}. Stop that first.")
         used = {Address.parse(address).port for address in (*self._addresses(), *(one.address for one in self.noted))}
+        used |= {Address.parse(address).port for disk in self.all_disks.values() for address in disk.voters}
         bare = {
             host: replace(facts, holdings={self.run_dir: Holding()}, taken_ports=facts.taken_ports | used)
             for host, facts in self.facts.items()

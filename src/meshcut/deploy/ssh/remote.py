@@ -35,8 +35,9 @@ from meshcut.deploy.ssh.holdings import Holding, holding_of, set_member_aside, t
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.runtime.os.addresses import network_towards, open_listener
-from meshcut.storage.kinds import Medium, cache_folder, drive_of, medium_of
+from meshcut.storage.kinds import Medium, drive_of, medium_of
 from meshcut.storage.permissions import make_own_directory
+from meshcut.storage.user_cache import cache_folder
 from meshcut.system import orphans, processes
 from meshcut.system.threads import start_helper
 

@@ -7,19 +7,21 @@ The note says which run it is, by its id, and whom to ask. Where the run is now,
 """
 
 import contextlib
+import functools
+import operator
 import os
 import queue
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from meshcut.commits import Damaged, Disk, Etcd, LogUnavailable, LostLog, Unreachable, storage_of
+from meshcut.commits import Damaged, Disk, Etcd, Known, LogExtent, LogUnavailable, Unreachable, storage_of
 from meshcut.commits.disk import publish
-from meshcut.commits.storages.directories import LocalDisks
+from meshcut.commits.latest import find_latest, open_latest
 from meshcut.deploy.mandate import refuse_another_run
 from meshcut.deploy.roles import COORDINATORS, Report, is_listening, say
 from meshcut.deploy.ssh import survey
@@ -55,6 +57,8 @@ class HostedRun(msgspec.Struct, frozen=True):
     run_id: str = ""
     """The notes of earlier releases lack it. Theirs is the one run that their hosts hold."""
     has_labs_etcd: bool = False
+    extent: LogExtent = LogExtent()
+    """How far the log in the hosts' etcd had come when a submission from here last looked."""
 
     @staticmethod
     def read(run_dir: str | Path) -> "HostedRun | None":
@@ -156,13 +160,24 @@ class HostedRun(msgspec.Struct, frozen=True):
                 each.orders = replace(each.orders, arguments=[one for one in each.orders.arguments if one != "--new"])
             yield
 
-    def is_behind(self, facts: Mapping[Host, Facts]) -> bool:
-        """Returns whether etcd, which must be running, lacks entries that these hosts have seen and have copies of."""
-        holdings = [each.holdings[self.run_dir] for each in facts.values()]
-        if not (self.members and any(held.has_log_copy for held in holdings)):
-            return False
-        extent = LocalDisks(self.run_dir, self.etcd).etcd_as_it_is().extent
-        return not extent.length or any(held.extent.exceeds(extent) for held in holdings)
+    def known(self, facts: Mapping[Host, Facts], away: Iterable[Host], loss: str = "") -> Known:
+        """Returns what this note and the hosts' own say of the log. `away` are the run's hosts that are not at hand."""
+        seen = functools.reduce(
+            operator.or_, (one.holdings[self.run_dir].extent for one in facts.values()), self.extent
+        )
+        names = {Address(one.address, one.port): host.name for host, one in facts.items()}
+        return Known(self.run_id, seen, [host.name for host in away], names, loss)
+
+    def find_loss(self, facts: Mapping[Host, Facts]) -> str:
+        """Says why etcd, which must be running, does not have the latest log, or returns "" if it has."""
+        known = self.known(facts, ())
+        if not any(one.holdings[self.run_dir].has_log_copy for one in facts.values()):
+            refuse_another_run(storage_of(self.run_dir, self.etcd), self.run_id)
+        try:
+            open_latest(storage_of(self.run_dir, self.etcd), "--from-step", known)
+        except Damaged:
+            return "etcd has lost entries of the run's commit log."
+        return ""
 
     @contextlib.contextmanager
     def offering(self, facts: Mapping[Host, Facts]) -> Iterator[list[Address]]:
@@ -221,8 +236,12 @@ class FoundRun(msgspec.Struct, frozen=True):
         is_live = any(facts.holdings[self.note.run_dir].is_live for facts in self.facts.values())
         return is_live or (None if self.silent.keys() & self.note.hosts[:COORDINATORS] else False)
 
-    def status(self) -> str:
-        """Returns the JSON of `meshcut status` from a coordinator's host, since those have the whole history."""
+    def status(self) -> tuple[str, str]:
+        """Returns the JSON of `meshcut status` from a coordinator's host, since those have the whole history.
+
+        With it comes any doubt about the log's copies, since the host does not know all that the note does.
+        """
+        doubt = ""
         problem = "".join(f"\n  {host.name} {why}" for host, why in self.silent.items())
         with contextlib.ExitStack() as stack:
             note, loss = stack.enter_context(self._with_log())
@@ -231,12 +250,15 @@ class FoundRun(msgspec.Struct, frozen=True):
                 say(f"{loss}\nSo the log is read from the hosts' copies of it.")
                 servers = stack.enter_context(note.offering(self.facts))
                 arguments, secret_flag = [*arguments, "--from", ",".join(map(str, servers))], "--secret-file"
+                storage, known = storage_of(note.run_dir, note.etcd), note.known(self.facts, self.silent, loss)
+                with find_latest(storage, Secret.read(note.secret_file), servers, known) as verdict:
+                    doubt = verdict.doubt
             hosts = self._holders() or (list(self.facts) if note.members else [])
             hosts.sort(key=lambda host: not self.facts[host].holdings[note.run_dir].is_live)
             for host in hosts[: COORDINATORS + 1]:
                 with Call(host, note.orders(host, arguments, secret_flag=secret_flag)) as call:
                     if (report := call.answer(Report, 2 * ANSWER_PATIENCE_S)) and report.result:
-                        return report.result
+                        return report.result, doubt
                 problem += f"\n  {host.name}: {call.last_words}"
         problem = problem or f" None holds it at {self.note.run_dir}. Check that their disks are mounted."
         raise MeshcutError(f"The run is on other machines, and none of them gives its status.{problem}")
@@ -250,13 +272,12 @@ class FoundRun(msgspec.Struct, frozen=True):
         for host, why in self.silent.items():
             say(f"{host.name} {why}")
         with self._with_log() as (note, loss), note.offering(self.facts) as servers:
-            lost_log = LostLog(note.run_id, [host.name for host in self.silent], loss) if loss else None
             try:
                 yield {
                     "etcd": note.etcd,
                     "secret": Secret.read(note.secret_file),
                     "servers": servers,
-                    "lost_log": lost_log,
+                    "known": note.known(self.facts, self.silent, loss),
                 }
             except Damaged:
                 if not self.silent:
@@ -271,7 +292,7 @@ class FoundRun(msgspec.Struct, frozen=True):
     def _with_log(self) -> Iterator[tuple[HostedRun, str]]:
         """Has etcd running, and yields the note with its members. If only copies have the log, it also says why."""
         note = self.note
-        sites = LogSites(note.run_dir, self.facts, note.members, is_lone=len(note.members) == 1)
+        sites = LogSites(note.run_dir, self.facts, note.members, len(note.members) == 1, note.extent)
         with contextlib.ExitStack() as stack:
             with no_refusals():  # No flag of `status` or `export` is at fault.
                 loss = ""
@@ -284,8 +305,6 @@ class FoundRun(msgspec.Struct, frozen=True):
                     loss = str(problem)
                 if note.members and not loss:
                     stack.enter_context(note.running_etcd(sites.is_running))
-                    if note.is_behind(self.facts):
-                        loss = "etcd has lost entries of the run's commit log."
-                    else:
+                    if not (loss := note.find_loss(self.facts)):
                         refuse_another_run(storage_of(note.run_dir, note.etcd), note.run_id)
             yield note, loss

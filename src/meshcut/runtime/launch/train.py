@@ -447,7 +447,7 @@ def _record(
     (storage := cluster.storage(training.run_dir)).claim(log.identity)
     keep_export_description(storage, prepared, reporter.note)
     if training.from_step is not None:
-        last_seen.forget(training.run_dir)
+        last_seen.forget(training.run_dir, log.run_id)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)

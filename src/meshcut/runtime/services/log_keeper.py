@@ -1,13 +1,15 @@
 """A coordinator's hold on the commit log and on the shards beside it. It uses threads, so no disk delays a lease."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from meshcut.commits import (
@@ -16,6 +18,7 @@ from meshcut.commits import (
     Fenced,
     Identity,
     LogUnavailable,
+    Machine,
     Retained,
     Save,
     SaveFailed,
@@ -37,10 +40,17 @@ from meshcut.system.threads import in_background
 NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
 LAST_COPIES_PATIENCE_S = 2.0
 PROGRESS_EVERY_S = 0.5
+ROSTER_EVERY_S, SCRUB_REST_S, STANDBY_NOTES_EVERY_S = 0.25, 10.0, 10.0
 TRIES_OF_A_BASE = 10
 """A save whose base cannot be read this often is made again, since one bad sector must not stop all commits."""
 
 T = TypeVar("T")
+
+
+class _Event(msgspec.Struct):
+    event: str
+    host: str = ""
+    keep_disk: bool = True
 
 
 class LogKeeper:
@@ -66,6 +76,10 @@ class LogKeeper:
         """A commit that has landed, but whose entry lacks copies. The leader asks for it again."""
         self._unreadable_bases = 0
         self._reported_damage = ""
+        self._turn = asyncio.Lock()
+        """Keeps a change of the roster from coming between a commit and the count of its copies."""
+        self._gone: set[str] = set()
+        self._is_placed = asyncio.Event()
 
     @property
     def identity(self) -> Identity | None:
@@ -86,9 +100,16 @@ class LogKeeper:
         return answering.result()
 
     async def _carry_out(self, request: s.LogRequest) -> s.Event:
-        result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
-        if self._copier and self._log and not isinstance(result, s.Fenced | s.LogFailed):
-            result = await self._copy(self._copier, self._log, request, result)
+        if self._copier and (machine := self._copier.restored_on):
+            return s.LogFailed(
+                f"The commit log has been restored since this command began, as {machine} shows, so it may commit no "
+                "more. Resume with the --etcd that `meshcut restore` was given.",
+                permanent=True,
+            )
+        async with self._turn:
+            result = await asyncio.get_running_loop().run_in_executor(self._log_thread, self._use_log, request)
+            if self._copier and self._log and not isinstance(result, s.Fenced | s.LogFailed):
+                result = await self._copy(self._copier, self._log, request, result)
         if isinstance(result, s.Committed):
             await self._note(result.log.retained)
             await self._remember(result.log)
@@ -100,6 +121,7 @@ class LogKeeper:
         """Has the machines copy the log, and returns the answer as far as those copies bear it out."""
         if isinstance(request, s.RecordPlacement | s.RecordHeirs) and log.own_placement:
             copier.place(log.own_placement)
+            self._is_placed.set()
         copier.offer(log.extent, log.recent_writes)
         is_owed = copier.confirmed < log.extent.committed
         match result:
@@ -120,6 +142,70 @@ class LogKeeper:
             return replace(result, log=replace(state, retained=replace(state.retained, is_confirmed=False)))
         return result
 
+    async def keep_records(self, leads: Callable[[], bool], present: Callable[[], Sequence[Machine]]) -> None:
+        """Keeps up, for ever, the records by which a later command tells whether a log is the latest."""
+        if self._copier:
+            chores = self._keep_looking(self._copier, leads), self._keep_scrubbing(self._copier, leads)
+            await asyncio.gather(self._keep_roster(self._copier, leads, present), *chores)
+        while self._setup.others:
+            await asyncio.sleep(STANDBY_NOTES_EVERY_S)
+            if not leads():
+                await asyncio.wrap_future(in_background(self._remember_as_standby, "remember"))
+
+    def hear_events(self, machine: str, lines: Sequence[bytes]) -> None:
+        """Takes a machine off the roster once it has itself said that its disk is no longer needed."""
+        for line in (each for each in lines if b"keep_disk" in each):
+            with contextlib.suppress(msgspec.DecodeError):
+                if msgspec.json.decode(line, type=_Event) == _Event("left", machine, keep_disk=False):
+                    self._gone.add(machine)
+
+    async def _keep_roster(
+        self, copier: LogCopier, leads: Callable[[], bool], present: Callable[[], Sequence[Machine]]
+    ) -> None:
+        """Tells the copies of each machine as it joins. By the time that it takes over, some may be out of reach."""
+        recorded = None
+        while True:
+            await asyncio.sleep(ROSTER_EVERY_S)
+            if not ((log := self._log) and leads()):
+                continue
+            machines, gone = [replace(one, ranks=()) for one in present()], set(self._gone)
+            if gone or recorded != (log.generation, machines):
+                async with self._turn:
+                    write = functools.partial(self._record_roster, log, machines, gone)
+                    if leads() and await asyncio.get_running_loop().run_in_executor(self._log_thread, write):
+                        recorded, self._gone = (log.generation, machines), self._gone - gone
+                        copier.include(machines)
+                        copier.offer(log.extent, log.recent_writes)
+
+    def _record_roster(self, log: CommitLog, machines: Sequence[Machine], gone: set[str]) -> bool:
+        """Returns whether it is recorded. Whether a commit may have landed stays as uncertain as it was."""
+        was_in_doubt = log.is_in_doubt
+        try:
+            log.record_roster(machines, gone)
+        except (MeshcutError, OSError):  # The state machine's own next request meets the same fault.
+            return False
+        finally:
+            log.is_in_doubt = was_in_doubt
+        return True
+
+    async def _keep_looking(self, copier: LogCopier, leads: Callable[[], bool]) -> None:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._is_placed.wait(), SCRUB_REST_S)
+            self._is_placed.clear()
+            if leads() and self._log and (roster := self._log.own_roster):
+                await copier.look_for_restoration(roster)
+
+    async def _keep_scrubbing(self, copier: LogCopier, leads: Callable[[], bool]) -> None:
+        while True:
+            await asyncio.sleep(SCRUB_REST_S)
+            if leads():
+                await copier.scrub()
+
+    def _remember_as_standby(self) -> None:
+        with contextlib.suppress(MeshcutError, OSError):
+            last_seen.remember(self._storage.run_dir, last_seen.Seen.of(self.open()))
+
     def discard(self, save: Save) -> None:
         """Starts deleting a save that has failed."""
         self._cleanup_thread.submit(self._shards.discard, save)
@@ -131,7 +217,13 @@ class LogKeeper:
     async def close(self) -> None:
         """Waits for the deletions that have been started, and briefly for the last copies of the log."""
         if self._copier:
-            await self._copier.settle(LAST_COPIES_PATIENCE_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LAST_COPIES_PATIENCE_S):
+                    await self._copier.settle()
+                    await self._copier.scrub()  # Nothing looks at the copies of a run that has ended.
+        elif self._setup.others:
+            remembering = asyncio.wrap_future(in_background(self._remember_as_standby, "remember"))
+            await asyncio.wait([remembering], timeout=NOTE_PATIENCE_S)
         await asyncio.to_thread(self._cleanup_thread.shutdown)
 
     def open(self) -> CommitLog:
@@ -191,6 +283,8 @@ class LogKeeper:
     def _answer(self, log: CommitLog, request: s.LogRequest) -> s.Event:
         setup = self._setup
         try:
+            if self._copier and isinstance(request, s.RecordPlacement) and request.placement:
+                log.record_roster(request.placement.machines)
             return answer(log, request, f"{setup.machine}:{os.getpid()}", setup.run_key, setup.proposal_at)
         except Damaged:
             self._storage.confirm_log(self._shards)  # A directory that has just been swapped may come back.
@@ -251,7 +345,7 @@ class LogKeeper:
     async def _remember(self, log: s.LogState) -> None:
         """Notes a commit in the user's cache, unless that is stuck."""
         if self._remembering is None or self._remembering.done():
-            seen = self._setup.welcome.identity.run, log.step or 0, log.retained.extent.committed
-            remember = functools.partial(last_seen.remember, self._storage.run_dir, *seen)
+            seen = last_seen.Seen(self._setup.welcome.identity.run, log.step or 0, log.retained.extent.committed)
+            remember = functools.partial(last_seen.remember, self._storage.run_dir, seen)
             self._remembering = asyncio.wrap_future(in_background(remember, "remember"))
             await asyncio.wait([self._remembering], timeout=CACHE_PATIENCE_S)

@@ -12,10 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import xxhash
 
-from meshcut.errors import BadInput
 from meshcut.storage.cloud.paths import ObjectPath
-from meshcut.storage.kinds import cache_folder
-from meshcut.storage.permissions import make_own_directory
+from meshcut.storage.user_cache import cache_folder
 from meshcut.support.units import parse_bytes
 
 LIMIT_VARIABLE, DEFAULT_LIMIT = "MESHCUT_BUCKET_CACHE", "1GB"
@@ -49,10 +47,9 @@ class _Slots:
     def __init__(self) -> None:
         self._count = parse_bytes(os.environ.get(LIMIT_VARIABLE, DEFAULT_LIMIT)) // _SLOT_BYTES
         self._file = -1
-        with contextlib.suppress(OSError, BadInput):
+        with contextlib.suppress(OSError):
             if self._count:
-                make_own_directory(folder := cache_folder("bucket"), 0o700)
-                self._file = os.open(folder / "blocks", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+                self._file = os.open(cache_folder("bucket") / "blocks", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
                 if os.fstat(self._file).st_size > self._count * _SLOT_BYTES:
                     os.ftruncate(self._file, self._count * _SLOT_BYTES)
 

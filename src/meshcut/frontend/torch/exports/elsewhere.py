@@ -19,7 +19,6 @@ import numpy as np
 import torch
 import xxhash
 
-from meshcut.errors import BadInput
 from meshcut.frontend.torch.exports.opening import Loader
 from meshcut.frontend.torch.exports.operations import Use, Way, line_of
 from meshcut.frontend.torch.exports.outcome import Outcome, Trial, outcome_of, pickled
@@ -30,8 +29,7 @@ from meshcut.frontend.torch.symbolic import registry, values
 from meshcut.job.child import Child, Surroundings
 from meshcut.job.model_folder import ModelFolder
 from meshcut.project.own_code import MODEL_LIBRARIES, is_users_file, is_users_function, loaded_namespaces
-from meshcut.storage.kinds import cache_folder
-from meshcut.storage.permissions import make_own_directory, write_own_file
+from meshcut.storage.user_cache import cache_folder, write_cached
 from meshcut.support.builds import own_build
 from meshcut.system.threads import in_background
 
@@ -135,14 +133,13 @@ def fresh_process() -> Iterator[Child]:
 def _is_noted(key: str) -> bool:
     """Tells whether an earlier command has got the same answer, which saves a fresh process's imports."""
     with contextlib.suppress(OSError):
-        return (cache_folder("exports") / key).stat().st_uid == os.getuid()
+        return (cache_folder("exports") / key).lstat().st_uid == os.getuid()
     return False
 
 
 def _note(key: str) -> None:
-    with contextlib.suppress(OSError, BadInput):
-        make_own_directory(cache_folder("exports"), 0o700)
-        write_own_file(cache_folder("exports") / key, b"")
+    with contextlib.suppress(OSError):
+        write_cached(cache_folder("exports") / key, b"")
 
 
 def _key(claim: Claim) -> str:
