@@ -30,12 +30,7 @@ for part in ${@:-step peers faults inside coarse large_faults shared matmuls lla
         meshcut plan $EXPERTS > "$L/plan_experts.log" 2>&1 &
         meshcut plan $SHORT > "$L/plan_short.log" 2>&1 &
         wait ;;
-    coarse)
-        C="exact is_coarse=True"
-        x coarse kernels.py "$C" "$C length=4096" &
-        x coarse_masked kernels.py "$C window=1024" "$C group=4" &
-        x coarse_widths kernels.py "$C features=192 values=128" "$C features=64 group=8" &
-        x coarse_wide kernels.py "$C features=256 heads=8" "cudnn features=256 heads=8" &
+    tables)
         x tables kernels.py "exact has_bias=True" "exact has_mask=True" &
         x atomics speed.py "cudnn atomics=1" &
         wait ;;

@@ -149,7 +149,6 @@ def _arithmetic_seconds(call: Instruction) -> float:
         return 2 * math.prod(_dims(call.operands[0])) * _dims(call)[-1] / MATMUL_FLOPS_PER_S
     if found := re.search("meshcut_attention_(forward|queries|keys)", call.attributes):  # A causal mask is assumed.
         q, k, matmuls = {"forward": (1, 2, 2), "queries": (1, 3, 5), "keys": (3, 1, 4)}[found[1]]
-        matmuls -= 2 * (_dims(call.operands[0])[-1] == 5)  # The flash kernel's spans say how often it sweeps.
         return matmuls * math.prod(_dims(call.operands[q])) * _dims(call.operands[k])[1] / ATTENTION_FLOPS_PER_S
     if "__cudnn$fmha" in call.attributes:
         # A causal mask halves each matmul. The forward pass has two, and the backward pass five.

@@ -35,14 +35,17 @@ def compiled(softmax_type, spec, length=1024, features=128, values=128, **change
 
 def assert_calls(result, kernel):
     targets = " ".join(result.bundle.functions["call"].call_targets)
-    assert ("cudnn" in targets, "mosaic" in targets) == (kernel == "cudnn", kernel in ("flash", "exact"))
+    assert ("cudnn" in targets, "mosaic" in targets) == (kernel == "cudnn", kernel == "exact")
     assert result.bundle.numerics.get("gpu kernels", "loop") == kernel
     assert all(kernel in line.lower().split(",")[0] for line in attention_kernels(result.main))
 
 
-@pytest.mark.parametrize(("softmax_type", "kernel"), [(jnp.bfloat16, "cudnn"), (jnp.float32, "exact")])
-def test_the_kernel_follows_the_codes_softmax_and_its_trials_compile(softmax_type, kernel):
-    result = compiled(softmax_type, P("x"))
+@pytest.mark.parametrize(
+    ("softmax_type", "asked", "kernel"),
+    [(jnp.bfloat16, "cudnn", "cudnn"), (jnp.bfloat16, "auto", "exact"), (jnp.float32, "auto", "exact")],
+)
+def test_plain_code_gets_the_exact_kernel_unless_it_asks_and_the_trials_compile(softmax_type, asked, kernel):
+    result = compiled(softmax_type, P("x"), attention=asked)
     assert_calls(result, kernel)
     assert result.peak_bytes < 4 * 1024 * 1024 * 2 + 8 * 1024 * 4 * 128 * 2, "No array of scores may be held."
     _, backward = result.bundle.trials
@@ -52,7 +55,7 @@ def test_the_kernel_follows_the_codes_softmax_and_its_trials_compile(softmax_typ
 
 def test_split_queries_of_any_length_and_latent_heads_get_our_kernel_even_with_64_bit_types():
     with jax.enable_x64():
-        assert_calls(compiled(jnp.bfloat16, P(None, "x"), length=16001, features=192), "flash")
+        assert_calls(compiled(jnp.bfloat16, P(None, "x"), length=16001, features=192), "exact")
 
 
 def test_a_bias_and_an_array_for_a_mask_get_our_kernel_and_its_trial_compiles():
@@ -70,4 +73,4 @@ def test_a_bias_and_an_array_for_a_mask_get_our_kernel_and_its_trial_compiles():
 
 
 def test_a_plan_leaves_out_the_kernels_that_have_failed():
-    assert_calls(compiled(jnp.bfloat16, P("x"), failed_kernels=("cudnn", "flash", "exact")), "loop")
+    assert_calls(compiled(jnp.bfloat16, P("x"), failed_kernels=("cudnn", "exact")), "loop")

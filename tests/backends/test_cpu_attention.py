@@ -75,7 +75,9 @@ def assert_right(instruction_sets, arrays, extras=(), **options):
     executable = one_device.compile_local(both_ways(form), arrays)
     results = {name: one_device.run(executable, arrays) for name in instruction_sets()}
     for name, each in results.items():
-        assert [a.tobytes() == b.tobytes() for a, b in zip(each, results["portable"], strict=True)] == [True] * 6, name
+        assert [a.tobytes() == b.tobytes() for a, b in zip(each, results["portable"], strict=True)] == [True] * (
+            6 + form.has_sink
+        ), name
     with np.errstate(all="ignore"):
         expected = textbook(form, *arrays)
     for got, want in zip(results["portable"], expected, strict=False):

@@ -56,11 +56,11 @@ def arrays(**sizes):
 
 def by_kernels(form, given):
     with hopper.emulated():
-        return both_ways(form, hopper_attention)(*map(jnp.asarray, given))[:4]
+        return both_ways(form, hopper_attention)(*map(jnp.asarray, given))[:-2]
 
 
 def by_loop(form, given):
-    return jax.jit(both_ways(form, blockwise))(*given)[:4]
+    return jax.jit(both_ways(form, blockwise))(*given)[:-2]
 
 
 def errors(got, wanted):
@@ -80,25 +80,10 @@ def test_each_form_gives_what_the_loop_gives(case):
     assert_like_the_loop(form, [*arrays(), *extras])
 
 
-@pytest.mark.parametrize("case", ["causal", "a bias", "empty rows are means", "empty rows are zero", "a cap and sinks"])
-def test_coarse_code_gets_the_same_without_the_sweep_for_the_mean(case):
-    form, extras = CASES[case]
-    assert_like_the_loop(form._replace(is_coarse=True), [*arrays(), *extras])
-
-
 def test_padding_gets_no_weight_from_a_last_row_whose_scores_are_all_far_below_zero():
     q, k, *others = arrays(batch=(1,), groups=1)
     q[0, -1, ..., 0], k[..., 0] = -64, 8
-    assert all(np.isfinite(each).all() for each in by_kernels(PLAIN._replace(is_coarse=True), [q, k, *others]))
-
-
-def test_coarse_code_sweeps_for_the_mean_only_in_tiles_with_huge_scores(monkeypatch):
-    launched, launch = {}, hopper_attention.launch
-    monkeypatch.setattr(hopper_attention, "launch", lambda *all: launch(*launched.setdefault(all[0].name, all)))
-    q, *others = arrays(batch=(1,), groups=1)
-    q[0, 130] *= 2**30
-    assert_like_the_loop(MASKED._replace(is_coarse=True), [q, *others, *CAUSAL])
-    assert launched["meshcut_attention_queries"][0].spans[0, :, 4].tolist() == [1, 2, 1]
+    assert all(np.isfinite(each).all() for each in by_kernels(PLAIN, [q, k, *others]))
 
 
 @pytest.mark.parametrize(("features", "values"), [(80, 80), (192, 128), (256, 256)])
@@ -113,10 +98,9 @@ def test_one_program_sums_over_the_heads_that_share_its_keys(monkeypatch):
     assert_like_the_loop(PLAIN._replace(has_bias=True), [*given, np.float32(bias)])
 
 
-@pytest.mark.parametrize("is_coarse", [False, True])
 @pytest.mark.parametrize("operand", range(4))
-def test_a_nan_passes_through_hidden_blocks_as_it_does_in_plain_code(operand, is_coarse):
-    given, form = arrays(batch=(1,), groups=1), MASKED._replace(is_coarse=is_coarse)
+def test_a_nan_passes_through_hidden_blocks_as_it_does_in_plain_code(operand):
+    given, form = arrays(batch=(1,), groups=1), MASKED
     given[operand][0, 140, 0, ..., 3] = np.nan
     assert (errors(by_kernels(form, [*given, *CAUSAL]), textbook(form, *given, *CAUSAL)) < 5e-3).all()
 

@@ -31,8 +31,8 @@ def trial(spoil=lambda dk: dk):
         forward = blockwise.forward
 
         def backward(*operands, **params):
-            dq, dk, dv = blockwise.backward(*operands, **params)
-            return dq, spoil(dk), dv
+            dq, dk, *others = blockwise.backward(*operands, **params)
+            return dq, spoil(dk), *others
 
     return trials.trial_of(trials.Use("exact", chosen._attention_both_ways, TYPES, (Kernel, FORM, jnp.bfloat16)), "cpu")
 

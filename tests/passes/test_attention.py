@@ -117,6 +117,30 @@ def test_in_bfloat16_under_checkpoints(name):
     assert_fused(name, SURROUNDINGS["checkpoints in a scan"], jnp.bfloat16)
 
 
+def test_a_sinks_gradient_is_exact_although_the_result_is_rounded_far_from_zero():
+    """The values share an offset, which the loss takes out again. The result's gradient is exact in bfloat16."""
+
+    def gradient(narrow, wide, q, k, v, target, sinks):
+        def loss(q, k, v, sinks):
+            scores = jnp.einsum("bshd,bthd->bhst", q, k, preferred_element_type=wide) / 8
+            column = jnp.broadcast_to(sinks.astype(wide)[:, None, None], (*scores.shape[:-1], 1))
+            weights = jax.nn.softmax(jnp.concatenate([scores, column], -1))[..., :-1]
+            mixed = jnp.einsum("bhst,bthd->bshd", weights.astype(narrow), v).astype(wide)
+            return (mixed * target.astype(wide)).sum()
+
+        return jax.grad(loss, range(4))(*(each.astype(narrow) for each in (q, k, v)), sinks)
+
+    arrays = np.random.default_rng(0).normal(size=(4, 1, 128, 8, 64))
+    arrays[2] += 10
+    arrays[3, ..., 32:] = -arrays[3, ..., :32]
+    arguments = *arrays.astype(jnp.bfloat16), np.linspace(2, 4, 8, dtype=np.float32)
+    graph = as_written(partial(gradient, jnp.bfloat16, np.float32), *arguments).then(FuseAttention()).graph
+    assert "attention_backward" in [op.name for op in graph.ops]
+    got = run_on_one_device(partial(evaluate, graph), arguments)[-1]
+    wanted = run_on_one_device(partial(gradient, np.float32, np.float32), arguments)[-1]
+    assert np.linalg.norm(got - wanted) < 0.01 * np.linalg.norm(wanted)
+
+
 @pytest.mark.parametrize("as_floats", [False, True])
 def test_a_mask_that_is_added_in_bfloat16_still_rounds_away_the_scores_of_an_empty_row(as_floats):
     attention = textbook(lambda scores, real: scores + ((1 - real[:, None, None]) * -1e4).astype(scores.dtype))

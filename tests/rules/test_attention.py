@@ -78,7 +78,7 @@ def textbook(form, extras, q, k, v, dout):
         return jnp.einsum("bhgst,bthe->bshge", weights * sees, v)
 
     out, pull_back = jax.vjp(attention, q, k, v)
-    return [out, *pull_back(dout)]
+    return [out, *pull_back(dout), *[jnp.einsum("bshge,bshge->bhgs", out, dout)] * form.has_sink]
 
 
 def wanted(case, given):

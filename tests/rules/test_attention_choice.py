@@ -9,6 +9,7 @@ import pytest
 from meshcut.api.plan_options import compiler_options
 from meshcut.compiler.variant import Variant
 from meshcut.errors import BadInput
+from meshcut.frontend.sources import FLASH_SCOPE
 from meshcut.frontend.trace import trace_function
 from meshcut.hardware.catalogue import TARGETS
 from meshcut.ir.fingerprint import fingerprint
@@ -30,6 +31,11 @@ def textbook(mask=lambda ids: BEHIND >= 0, fill=-1e4, softmax_type=None, scores_
         return jnp.einsum("bhst,bthd->bshd", weights.astype(v.dtype), v)
 
     return attend
+
+
+def flash(attend):
+    """Marks it as the translation of PyTorch's `scaled_dot_product_attention` does."""
+    return jax.named_scope(FLASH_SCOPE)(attend)
 
 
 def library(q, k, v, ids):
@@ -62,43 +68,50 @@ def documents(ids):
 @pytest.mark.parametrize(
     ("attend", "settings", "kernel"),
     [
-        (textbook(), {}, "cudnn"),
-        (textbook(), {"dtype": "float16", "target": "a100"}, "cudnn"),
-        (textbook(window), {}, "flash"),
-        (textbook(window), {"target": "a100"}, "cudnn"),
+        (textbook(), {}, "exact"),
+        (textbook(), {"target": "a100"}, "loop"),
+        (textbook(), {"dtype": "float16"}, "loop"),
+        (flash(textbook()), {}, "exact"),
+        (flash(textbook()), {"dtype": "float16"}, "cudnn"),
+        (flash(textbook()), {"failed_kernels": ("exact",)}, "cudnn"),
+        (flash(textbook(window)), {"target": "a100"}, "cudnn"),
+        (flash(textbook(lambda ids: BEHIND > 0)), {"target": "a100"}, "loop"),
+        (flash(textbook(fill=-50)), {"target": "a100"}, "loop"),
+        (flash(textbook(documents)), {"target": "a100"}, "loop"),
+        (flash(textbook()), {"target": "a100", "features": 192}, "loop"),
+        (flash(textbook()), {"target": "a100", "attention": "exact"}, "loop"),
+        (textbook(window), {}, "exact"),
         (textbook(window), {"attention": "cudnn"}, "cudnn"),
         (textbook(softmax_type=jnp.float32), {}, "exact"),
         (textbook(scores_type=jnp.float32), {}, "exact"),
         (library, {}, "exact"),
-        (textbook(lambda ids: BEHIND > 0), {}, "flash"),
-        (textbook(fill=-50), {}, "flash"),
-        (textbook(documents), {}, "flash"),
-        (textbook(), {"features": 192}, "flash"),
-        (textbook(), {"attention": "exact"}, "exact"),
-        (textbook(), {"failed_kernels": ("cudnn",)}, "flash"),
-        (textbook(), {"failed_kernels": ("cudnn", "flash")}, "exact"),
+        (textbook(documents), {}, "exact"),
+        (textbook(), {"features": 192}, "exact"),
         (library, {"attention": "cudnn"}, "cudnn"),
-        (textbook(documents), {"attention": "cudnn"}, "flash"),
+        (textbook(documents), {"attention": "cudnn"}, "exact"),
         (library, {"failed_kernels": ("exact",)}, "loop"),
         (library, {"target": "b200"}, "loop"),
         (textbook(), {"target": "v100"}, "loop"),
         (textbook(), {"dtype": "float32"}, "loop"),
-        (textbook(bias=-0.5), {}, "flash"),
+        (textbook(bias=-0.5), {}, "exact"),
         (textbook(bias=-0.5), {"target": "a100"}, "loop"),
         (textbook(), {"attention": "loop"}, "loop"),
     ],
 )
-def test_the_fastest_kernel_that_is_no_less_exact_than_the_code_is_chosen(attend, settings, kernel):
+def test_the_exact_kernel_comes_first_and_cudnn_only_replaces_its_like(attend, settings, kernel):
     plan = planned(attend, **settings)
     assert [case.kernel(plan.target) for case in cases(plan)] == [kernel] * 2
-    assert bool(attention_warnings(plan)) == (kernel == "loop" and "attention" not in settings)
+    assert bool(attention_warnings(plan)) == (kernel == "loop" != settings.get("attention"))
 
 
-def test_the_plan_says_why_a_faster_kernel_was_passed_over():
-    (line,) = attention_kernels(planned(library))
-    assert line.endswith("runs the exact kernel, and not cuDNN's kernel, because it is less exact than the code")
+def test_the_plan_says_why_a_kernel_was_passed_over():
+    (line,) = attention_kernels(planned(flash(textbook()), "a100"))
+    assert line.endswith(
+        "runs cuDNN's kernel, and not the exact kernel, because it does not run on this kind of device"
+    )
     (warning,) = attention_warnings(planned(library, failed_kernels=("exact",)))
-    assert "nor the exact kernel, because it failed its trial on this kind of GPU" in warning
+    assert "the exact kernel, because it failed its trial on this kind of GPU" in warning
+    assert "nor cuDNN's kernel, because it is less exact than the code" in warning
 
 
 def test_weights_are_rounded_only_where_the_codes_matmuls_round_them():

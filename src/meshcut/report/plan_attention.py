@@ -1,6 +1,7 @@
 """Tells the user which kernel computes each attention, which one is slower than it could be, and why."""
 
 from collections.abc import Iterator
+from itertools import takewhile
 
 from meshcut.compiler.model_flops import model_flops
 from meshcut.compiler.model_flops.visible_keys import PlainAttention
@@ -16,7 +17,7 @@ from meshcut.support.units import describe_bytes
 
 PASSES_OVER_SCORES = 12
 """About how often plain attention and its gradient read or write an array of all the scores."""
-_KERNELS = {"cudnn": "cuDNN's kernel", "flash": "the flash kernel", "exact": "the exact kernel", "loop": "the loop"}
+_KERNELS = {"cudnn": "cuDNN's kernel", "exact": "the exact kernel", "loop": "the loop"}
 
 
 def attention_warnings(plan: PlannedFunction) -> list[str]:
@@ -48,7 +49,7 @@ def attention_kernels(plan: PlannedFunction) -> list[str]:
     lines = []
     for source, case in _cases_on_gpus(plan):
         kernel = case.kernel(plan.target)
-        reason = f", and not {_passed_over(case, plan.target)}" if kernel in ("flash", "exact") else ""
+        reason = f", and not {passed}" if kernel != "loop" and (passed := _passed_over(case, plan.target)) else ""
         lines.append(f"{source} runs {_KERNELS[kernel]}{reason}")
     return list(dict.fromkeys(lines))
 
@@ -63,9 +64,9 @@ def _cases_on_gpus(plan: PlannedFunction) -> Iterator[tuple[Source, Case]]:
 
 
 def _passed_over(case: Case, target: Target) -> str:
-    """Says why cuDNN's kernel does not run, and for the loop also why the exact one does not."""
-    faster = ["cudnn", "exact"] if case.kernel(target) == "loop" else ["cudnn"]
-    return ", nor ".join(f"{_KERNELS[kernel]}, because {case.obstacle(kernel, target)}" for kernel in faster)
+    """Says why the kernels that would be preferred do not run."""
+    preferred = takewhile(case.kernel(target).__ne__, Case.order_for(target))
+    return ", nor ".join(f"{_KERNELS[kernel]}, because {case.obstacle(kernel, target)}" for kernel in preferred)
 
 
 def _reason(attention: PlainAttention, plan: PlannedFunction) -> str:

@@ -25,8 +25,8 @@ def backward(*operands: jax.Array, form: Form, out_dtype: Any) -> Sequence[jax.A
         return blockwise.backward(*operands, form=form, out_dtype=out_dtype)
     q, k, v, _, shift = operands[:5]
     types = [jax.ShapeDtypeStruct(each.shape, np.float32) for each in (q, k, v, shift)]
-    *sums, _room_for_means = _call(operands, types, form, backward=True)
-    return [each.astype(out_dtype) for each in sums]
+    *sums, means = _call(operands, types, form, backward=True)
+    return [*(each.astype(out_dtype) for each in sums), *[means] * form.has_sink]
 
 
 def _suits_kernel(qkv: Sequence[jax.Array], extras: Sequence[jax.Array], form: Form) -> bool:

@@ -149,6 +149,9 @@ class _Miniature(Sampler):
 
     def _backward(self, op: Op, result: int, at: Indices) -> np.ndarray:
         q, k, v, out, shift, total, dout = op.operands[:7]
+        if result == 3:
+            by_query = [*at[:-3], at[-1], *at[-3:-1]]
+            return self._product(dout, out, by_query, by_query)
         if result:
             *batch, key, head, feature = at
             summed = query, member = self.new_axes([q.shape[-4], q.shape[-2]], at)

@@ -68,9 +68,9 @@ def write(index: Index, found: Match, masks_of: Callable[[Result], Masks]) -> tu
         q, k, v, saved, dout = (behind.operand(name, inputs) for name in ("q", "k", "v", "out", "dout"))
         form, extras = behind.extras(masks_of(gradients[-1]), gradients)
         results = behind.call(_backward, form, q, k, v, saved, *statistics, dout, *extras)
-        made.update(zip(("dq", "dk", "dv"), results, strict=True))
+        made.update(zip(("dq", "dk", "dv"), results[:3], strict=True))
         if found.of_sink:
-            (made["dsink"],) = behind.call(_of_sink, None, behind.sink(), *statistics, saved, dout)
+            (made["dsink"],) = behind.call(_of_sink, None, behind.sink(), *statistics, results[3])
     renaming = {}
     for each in (*found.results, *found.of_sink):
         writer = _Writer(index, found, index.home[each.value], each.matmul.source, dtype)
@@ -98,18 +98,6 @@ def _multiplied_types(matmul: Op) -> list[Any]:
     """Returns the types to which a matmul's operands are rounded."""
     is_narrowed = matmul.params["precision"] is lax.DotAlgorithmPreset.BF16_BF16_F32
     return [np.dtype(jnp.bfloat16) if is_narrowed else operand.dtype for operand in matmul.operands]
-
-
-def _is_coarse(index: Index, found: Match) -> bool:
-    """Returns whether the code is a flash kernel on a GPU, or keeps its scores and its whole softmax in 16 bits.
-
-    Either loses as much of a saturated head's gradient as the other (journal/gpu-attention.md).
-    """
-    makers = filter(None, map(index.producer, found.extent.layouts))
-    is_narrow = all(
-        op.results[0].dtype.itemsize == 2 for op in makers if op.name in ("dot_general", "exp", "mul", "div")
-    )
-    return is_narrow or found.extent.seed.source.is_flash
 
 
 def _widens_a_sum(index: Index, found: Match) -> bool:
@@ -201,7 +189,7 @@ class _Writer:
             zeroes_empty_rows=self._found.zeroes_empty_rows,
             rounds_weights=types == {np.dtype(jnp.bfloat16)},
             precision=lax.Precision.HIGHEST if is_precise else None,
-            is_coarse=_is_coarse(self._index, self._found),
+            is_coarse=self._found.extent.seed.source.is_flash,
             has_sink=self._found.results[0].sink is not None,
         )
         extras = Extras(bias, mask, ranges, self.sink() if form.has_sink else None)
@@ -281,8 +269,7 @@ def _opened(_: None, is_open: Array, low: Array, high: Array) -> tuple[Array, Ar
     return jnp.where(is_open, np.int32(-(2**31)), low), jnp.where(is_open, np.int32(2**31 - 1), high)
 
 
-def _of_sink(_: None, sink: Array, shift: Array, total: Array, out: Array, dout: Array) -> Array:
-    mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
+def _of_sink(_: None, sink: Array, shift: Array, total: Array, mean: Array) -> Array:
     return -jnp.exp(sink - shift[..., None]) * (mean / total)[..., None]
 
 

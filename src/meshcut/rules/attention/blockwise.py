@@ -132,7 +132,7 @@ def backward(*operands: Array, form: Form, out_dtype: Any) -> list[Array]:
 
     zeros = [jnp.zeros(q.shape, out_dtype), _no_terms(k), _no_terms(v)]
     sums = terms(whole) if _is_one_block(whole) else _for_spans(q.shape[-4], side, for_queries, zeros)
-    return [each.astype(out_dtype) for each in sums]
+    return [*(each.astype(out_dtype) for each in sums), *[jnp.moveaxis(mean[..., 0], -3, -1)] * form.has_sink]
 
 
 def _weighted_means(

@@ -1,4 +1,4 @@
-"""Chooses the fastest kernel for attention on a GPU that is no less exact than the code would be on one device."""
+"""Chooses the kernel for attention on a GPU. It must do what the code would do on one device."""
 
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -6,13 +6,8 @@ from typing import Any, NamedTuple
 from meshcut.hardware.target import Target, WorkKind
 from meshcut.rules.attention.operation import HIDING_FILL, Form
 
-KERNELS = {
-    "cudnn": WorkKind.CUDNN_ATTENTION,
-    "flash": WorkKind.EXACT_ATTENTION,
-    "exact": WorkKind.EXACT_ATTENTION,
-    "loop": WorkKind.ATTENTION,
-}
-"""The kernels, fastest first, with their prices. "flash" is "exact" without the sweep for each row's mean gradient."""
+KERNELS = {"exact": WorkKind.EXACT_ATTENTION, "cudnn": WorkKind.CUDNN_ATTENTION, "loop": WorkKind.ATTENTION}
+"""The kernels in the order in which they are preferred, with their prices."""
 _WIDE_HEADS_ON_HOPPER = ((192, 128), (256, 256))
 """The features of the keys and the values for which cuDNN has a gradient there, besides those up to 128."""
 
@@ -37,9 +32,14 @@ class Case(NamedTuple):
         features = k.shape[-1], v.shape[-1]
         return Case(form, q.dtype.name, q.shape[-4], k.shape[-3], features, 0 in (*q.shape, *v.shape), by_head)
 
+    @staticmethod
+    def order_for(target: Target) -> list[str]:
+        """Returns the names of `KERNELS`, with the one that was asked for in front."""
+        return sorted(KERNELS, key=lambda name: name != target.attention)
+
     def kernel(self, target: Target) -> str:
-        """Returns the name of the first of `KERNELS` that may compute this."""
-        return next(name for name in KERNELS if name == "loop" or not self.obstacle(name, target))
+        """Returns the name of the first kernel that may compute this."""
+        return next(name for name in self.order_for(target) if name == "loop" or not self.obstacle(name, target))
 
     def kind_on(self, target: Target) -> WorkKind:
         return KERNELS[self.kernel(target)]
@@ -57,8 +57,6 @@ class Case(NamedTuple):
             "the code asks for a higher precision": form.precision is not None,
         }
         obstacles |= self._for_cudnn(target) if kernel == "cudnn" else self._for_ours()
-        is_allowed = form.is_coarse or kernel in ("exact", target.attention)
-        obstacles["it is less exact than the code"] = not is_allowed
         return next((reason for reason, applies in obstacles.items() if applies), "")
 
     def _for_ours(self) -> dict[str, bool]:
@@ -75,13 +73,11 @@ class Case(NamedTuple):
         is_covered = is_causal and self.queries == self.keys and form.fill <= HIDING_FILL
         is_narrow = width == value_width <= 128 and width % 8 == 0
         is_wide = target.is_hopper and self.features in _WIDE_HEADS_ON_HOPPER
-        is_window = bool(form.band and form.band.lowest > 1 - self.keys)
-        has_rival = target.attention == "auto" and not self.obstacle("flash", target)
         return {
             f"the operands are {self.dtype}": self.dtype == "float32",
             "the mask is not just causal or a window, or the queries are split": bool(form.ranges and not is_covered),
             "the mask is an array that is no range of keys": form.has_mask,
             "the scores have a bias, a cap or a sink": bool(form.has_bias or form.cap or form.has_sink),
             "it has no heads of this width": not (is_narrow or is_wide),
-            "its backward pass also visits the scores outside a window": is_window and has_rival,
+            "it is less exact than the code": not form.is_coarse and target.attention != "cudnn",
         }

@@ -10,6 +10,9 @@ With any number of batch dimensions B, S queries, T keys, and H heads of keys th
 The scores are [*B, H, G, S, T]. Each extra has their rank, with a size of 1 where it is broadcast. `Form` says what the
 scores are. `shift` and `total` are float32 [*B, H, G, S], such that a weight is `exp(score - shift) / total`. Their
 log-sum-exp alone would not do, because in a row of scores of -1e38 it rounds the total away.
+
+With a sink, the backward primitive also returns `means`, which is like `total`: each row's weighted mean of the
+gradients of its weights. It equals `out . dout`, but `out` has been rounded, and the sink's gradient follows from it.
 """
 
 from collections.abc import Sequence
@@ -97,7 +100,7 @@ class Form(NamedTuple):
     """Unless it is zero, `cap * tanh(scale * q.k / cap)` takes the place of `scale * q.k`."""
     has_sink: bool = False
     is_coarse: bool = False
-    """Whether the code, on one GPU, is no more exact than FlashAttention, so that such a kernel may replace it."""
+    """Whether the code itself runs a FlashAttention kernel on one GPU, so that cuDNN's may replace it."""
 
     def described(self) -> tuple[Any, ...]:
         """Returns the fields for a fingerprint. Stored plans have hashes from before the last three existed."""
@@ -122,7 +125,8 @@ def _forward_types(q: ShapedArray, k: ShapedArray, v: ShapedArray, *extras: Any,
 
 
 def _backward_types(*operands: ShapedArray, form: Form, out_dtype: Any) -> list[ShapedArray]:
-    return [ShapedArray(each.shape, out_dtype) for each in operands[:3]]
+    means = [ShapedArray(operands[5].shape, np.float32)] * form.has_sink
+    return [*(ShapedArray(each.shape, out_dtype) for each in operands[:3]), *means]
 
 
 attention_p.def_abstract_eval(_forward_types)

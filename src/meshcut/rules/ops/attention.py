@@ -50,7 +50,8 @@ def attention(op: Op) -> Rule:
     like_k: list[Dim] = [*batch, None, heads, None]
     rows: list[Dim] = [*batch, heads, group, queries]
     inputs, outputs = [like_q, like_k, like_k], [like_q, rows, rows]
-    operands, results = ([*inputs, *outputs, like_q], inputs) if is_backward else (list(inputs), outputs)
+    gradients = [*inputs, *[rows] * form.has_sink]
+    operands, results = ([*inputs, *outputs, like_q], gradients) if is_backward else (list(inputs), outputs)
     for extra in op.operands[len(operands) :]:
         operands.append([dim if size > 1 else None for dim, size in zip((*rows, None), extra.shape, strict=True)])
 

@@ -20,7 +20,7 @@ from meshcut.rules.attention.operation import Extras, Form, Range
 
 Array = jax.Array
 
-_ATTENTION_MODULES = {"cudnn": "cudnn_attention", "flash": "hopper_attention", "exact": "hopper_attention"}
+_ATTENTION_MODULES = {"cudnn": "cudnn_attention", "exact": "hopper_attention"}
 """Each is imported only when it is needed, because Pallas takes a second."""
 _DOCUMENT = 700
 """The length of the documents in a trial's masks. They begin in the middle of blocks."""
@@ -63,7 +63,6 @@ def _attention(target: Target, is_backward: bool, *operands: Array, form: Form, 
     extras = operands[7 if is_backward else 3 :]
     name, kernel = Case.of(operands[:3], extras, form).kernel(target), blockwise
     if name != "loop":
-        form = form._replace(is_coarse=name != "exact")
         kernel = importlib.import_module(f"{__package__}.{_ATTENTION_MODULES[name]}")
         note_use(name, _attention_both_ways, (*operands[:3], *extras), kernel, form, params.get("out_dtype"))
     return (kernel.backward if is_backward else kernel.forward)(*operands, form=form, **params)

@@ -3,7 +3,6 @@
 There are three kernels: for the result, for the queries' gradient, and for the keys' and the values'. The second first
 sweeps the keys for each row's mean gradient. FlashAttention takes that from the rounded result, which costs two matmuls
 fewer, and ruins the gradients of a head in which one key takes nearly all the weight (journal/gpu-attention.md).
-So the sweep is left out only for code that is itself as coarse.
 
 Scores are kept in *raw* units: the dot products themselves or, under a cap, their tanh. A bias needs true units.
 """
@@ -43,8 +42,6 @@ _LOG2E = math.log2(math.e)
 _LOWEST = float(np.finfo(np.float32).min)
 _MOST_SUMMED_FEATURES = 256
 """The features of the sums that fit in a warpgroup's registers beside a block of scores."""
-_MOST_RECOVERED_SHIFT = 256
-"""Up to this size, a row's largest raw score follows from its shift closely enough to change no weight by 0.01%."""
 _ENOUGH_PROGRAMS = 264
 """With fewer than two programs for each multiprocessor, the heads that share keys get programs of their own."""
 
@@ -60,49 +57,34 @@ def forward(q: Array, k: Array, v: Array, *extras: Array, form: Form) -> list[Ar
     out, top, total = launch(sweep, partial(_forward, call.scores), (call.blocks.masks, call.sink), results)
     shift = jnp.where(total == 0, 0, top * np.float32(call.scores.unit))
     total = jnp.where(total == 0, np.float32(form.zeroes_empty_rows), total)
-    rows = (each[..., : q.shape[-4]].reshape(*q.shape[:-4], *q.shape[-3:-1], -1) for each in (shift, total))
-    return [_cropped(out, (*q.shape[:-1], v.shape[-1]), q.shape[-4]), *rows]
+    return [_cropped(out, (*q.shape[:-1], v.shape[-1]), q.shape[-4]), _as_rows(shift, q), _as_rows(total, q)]
 
 
 def backward(*operands: Array, form: Form, out_dtype: Any) -> list[Array]:
     """Computes the backward primitive, whichever kernel has computed the forward one."""
-    q, k, v, out, shift, total, dout = operands[:7]
+    q, k, v, _, _, total, dout = operands[:7]
     call = _Call.of(q, k, v, dout, operands[7:], form)
     queries, keys, values, douts = call.arrays
     is_roomy = max(queries.shape[-1], values.shape[-1]) <= 128 and _is_simple(form) and not form.cap
     block, heads = 128 if is_roomy else 64, queries.shape[2]
-    spans, known = call.blocks.for_queries(block), list[Array]()
-    if form.is_coarse:
-        known, is_usable = _rows_from_result(call, q, out, shift, total, dout)
-        spans = jnp.concatenate([spans, jnp.where(is_usable, np.int32(1), np.int32(2))[..., None]], -1)
+    spans = call.blocks.for_queries(block)
     sweep = Sweep("meshcut_attention_queries", [queries, douts], [keys, values], block, spans, heads, 2)
     empty_totals = _per_query((total != 0)[..., None], q).astype(np.float32)
     results = [jax.ShapeDtypeStruct(queries.shape, out_dtype), *[_statistic_for(queries)] * 3]
-    given = call.blocks.masks, call.sink, empty_totals, known
+    given = call.blocks.masks, call.sink, empty_totals
     dq, *statistics = launch(sweep, partial(_for_queries, call.scores), given, results)
     dk, dv = _gradients_of_keys(call, statistics, out_dtype)
-    return [_cropped(dq, q.shape, q.shape[-4]), _cropped(dk, k.shape, k.shape[-3]), _cropped(dv, v.shape, k.shape[-3])]
+    gradients = [
+        _cropped(dq, q.shape, q.shape[-4]),
+        _cropped(dk, k.shape, k.shape[-3]),
+        _cropped(dv, v.shape, k.shape[-3]),
+    ]
+    return [*gradients, *[_as_rows(statistics[2], q)] * form.has_sink]
 
 
 def _is_simple(form: Form) -> bool:
     """Returns whether a warpgroup needs no registers for a second array of the scores' size."""
     return form.rounds_weights and not (form.has_bias or form.has_mask)
-
-
-def _rows_from_result(
-    call: "_Call", q: Array, out: Array, shift: Array, total: Array, dout: Array
-) -> tuple[list[Array], Array]:
-    """Returns FlashAttention's stand-ins for what the first sweep finds, and the tiles in which they can serve.
-
-    A tile with an empty row, a NaN or a huge score is swept all the same.
-    """
-    mean = jnp.moveaxis((out.astype(np.float32) * dout.astype(np.float32)).sum(-1), -3, -1)
-    shift, total, mean = (_per_query(each[..., None], q) for each in (shift, total, mean))
-    is_usable = (abs(shift) <= _MOST_RECOVERED_SHIFT) & (total > 0) & jnp.isfinite(mean + total)
-    is_usable &= ~call.blocks.sees_all[:, None]
-    is_padding = jnp.arange(total.shape[-1]) >= q.shape[-4]  # Its scores are not the last row's, so it gets no weights.
-    rows = [shift / np.float32(call.scores.unit), jnp.where(is_padding, np.inf, jnp.log2(total)), mean]
-    return rows, is_usable.reshape(*is_usable.shape[:2], -1, TILE).all((1, 3))
 
 
 def _gradients_of_keys(call: "_Call", statistics: Sequence[Array], dtype: Any) -> list[Array]:
@@ -178,6 +160,11 @@ def _per_query(array: Array, q: Array) -> Array:
     """Lays out an array that broadcasts against one column of the scores as [sequences, heads, queries]."""
     whole = jnp.broadcast_to(array, (*q.shape[:-4], *q.shape[-3:-1], q.shape[-4], 1))
     return _padded(whole.reshape(math.prod(q.shape[:-4]), -1, q.shape[-4]), 2, TILE, "edge")
+
+
+def _as_rows(statistic: Array, q: Array) -> Array:
+    """Undoes `_per_query`."""
+    return statistic[..., : q.shape[-4]].reshape(*q.shape[:-4], *q.shape[-3:-1], -1)
 
 
 def _statistic_for(queries: Array) -> jax.ShapeDtypeStruct:
@@ -340,7 +327,7 @@ def _forward(scores: _Scores, group: Warpgroup, given: Any, results: Sequence[Re
 
 
 def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequence[Ref]) -> None:
-    (masks, sink, empty_totals, known), (dq, *statistics), place = given, results, group.place
+    (masks, sink, empty_totals), (dq, *statistics), place = given, results, group.place
 
     def add_to_mean(block: Block, rows: tuple[Array, Array, Array]) -> tuple[Array, Array, Array]:
         products, gradients = _paired(group.own, [block.take(0), block.take(1)])
@@ -349,12 +336,9 @@ def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequenc
         terms, top, decay = scores.exponentials(scores.tile(products, masks, place, block, 0), rows[0])
         return top, rows[1] * decay + terms.sum(1), rows[2] * decay + (terms * gradients).sum(1)
 
-    top, total, weighted = group.sweep(group.rounds - 2, add_to_mean, (*scores.first_rows(place, sink), _per_row(0)))
+    top, total, weighted = group.sweep(0, add_to_mean, (*scores.first_rows(place, sink), _per_row(0)))
     total = jnp.where(total == 0, load_in_layout(place.of_statistic(empty_totals), PER_ROW, False), total)
     rows = [top, jnp.log(total) * _LOG2E, weighted / total]
-    for number, ref in enumerate(known):
-        is_swept = _per_row(group.rounds) == 2
-        rows[number] = jnp.where(is_swept, rows[number], load_in_layout(place.of_statistic(ref), PER_ROW, False))
     for ref, statistic in zip(statistics, rows, strict=True):
         store_from_registers(place.of_statistic(ref), statistic)
 
@@ -370,7 +354,7 @@ def _for_queries(scores: _Scores, group: Warpgroup, given: Any, results: Sequenc
             plgpu.wgmma_wait(0)
             block.release(0)
 
-        group.sweep(group.rounds - 1, step, None)
+        group.sweep(1, step, None)
         return sums[...] * scores.form.scale
 
     store_from_registers(place.of(dq), _with_sums(add_up, dq.shape[-1]).astype(dq.dtype))

@@ -45,7 +45,7 @@ class Sweep(NamedTuple):
     """The two arrays whose blocks pass by."""
     block: int
     spans: Array
-    """For each tile, the four bounds that `hopper_blocks` finds. A fifth number replaces `rounds` for that tile."""
+    """For each tile, the four bounds that `hopper_blocks` finds."""
     heads: int
     """The number of heads that have programs of their own."""
     rounds: int = 1
@@ -111,26 +111,22 @@ class Warpgroup(NamedTuple):
     place: Place
     own: Sequence[Ref]
     bounds: Sequence[Array]
-    rounds: Array | int
     block_at: Callable[[Array, Array, bool], Block]
 
     def sweep(self, round: Any, step: Callable[[Block, State], State], state: State) -> State:
-        """Runs `step` on each block of a round. It must take and release both of the block's arrays.
-
-        A round before the first has no blocks.
-        """
+        """Runs `step` on each block of a round. It must take and release both of the block's arrays."""
 
         def visit(is_masked: bool, index: Array, state: State) -> State:
             return step(self.block_at(round, index, is_masked), state)
 
         for start, end, is_masked in zip(self.bounds, self.bounds[1:], (True, False, True), strict=False):
-            state = lax.fori_loop(start, jnp.where(round < 0, start, end), partial(visit, is_masked), state)
+            state = lax.fori_loop(start, end, partial(visit, is_masked), state)
         return state
 
 
 def launch(sweep: Sweep, body: Callable[..., None], operands: Any, results: Sequence[jax.ShapeDtypeStruct]) -> Any:
     """Runs `body(warpgroup, operands, results)`, which gets the last two as references to the device's memory."""
-    sequences, tiles, numbers = sweep.spans.shape
+    sequences, tiles, _ = sweep.spans.shape
     slots = _slots(sweep)
 
     def kernel(spans: Ref, sources: Any, given: Any, *rest: Any) -> None:
@@ -138,7 +134,7 @@ def launch(sweep: Sweep, body: Callable[..., None], operands: Any, results: Sequ
         group, streams = lax.axis_index("group"), [Stream(*each) for each in streams]
         sequence, head, tile = _place_of_program(sweep)
         bounds = [spans[sequence, tile, at] for at in range(4)]
-        count, rounds = bounds[3] - bounds[0], spans[sequence, tile, 4] if numbers > 4 else sweep.rounds
+        count = bounds[3] - bounds[0]
 
         def head_in(heads: int, round: Any = 0) -> Any:
             return head * sweep.rounds + round if heads > sweep.heads else lax.div(head, np.int32(sweep.heads // heads))
@@ -165,7 +161,7 @@ def launch(sweep: Sweep, body: Callable[..., None], operands: Any, results: Sequ
         @pl.when(group == 2)
         def _fetch() -> None:
             plgpu.set_max_registers(24, action="decrease")
-            steps = count * rounds
+            steps = count * sweep.rounds
             pl.loop(np.int32(0), steps)(fetch)
             pl.loop(jnp.maximum(steps - slots, 0), steps)(await_release)
 
@@ -176,7 +172,7 @@ def launch(sweep: Sweep, body: Callable[..., None], operands: Any, results: Sequ
             for source, target in zip(sources[0], mine, strict=True):
                 plgpu.copy_gmem_to_smem(source.at[sequence, rows, head_in(source.shape[2])], target, own_full.at[group])
             plgpu.barrier_wait(own_full.at[group])
-            body(Warpgroup(Place(sequence, head, rows), mine, bounds, rounds, block_at), given, made)
+            body(Warpgroup(Place(sequence, head, rows), mine, bounds, block_at), given, made)
 
     kernel.__name__ = sweep.name
     streams = [
