@@ -8,6 +8,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -395,3 +396,10 @@ def test_events_that_have_reached_the_bucket_leave_the_temporary_folder(bucket):
         with history.kept(folder, "", print):
             Path(folder, "events.jsonl").write_bytes(lines)
         assert sum(512 * path.stat().st_blocks for path in Path(folder).iterdir()) < len(lines) / 2
+
+
+def test_a_large_history_is_uploaded_as_often_as_a_small_one(bucket, tmp_path):
+    history, waits = BucketHistory("s3://lab/run"), []
+    history.append([encode_event("note", {"text": f"{number}" * 1000}) for number in range(1000)])
+    history._keep_uploading(str(tmp_path), Mock(wait=lambda seconds: waits.append(seconds) or True), Mock())
+    assert waits == [1.0]

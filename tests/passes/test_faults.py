@@ -16,7 +16,7 @@ from meshcut.compiler import Options, compile_function, compile_job
 from meshcut.compiler.additions import compile_addition
 from meshcut.compiler.proposals import attention
 from meshcut.frontend.reshaping import Reshaper
-from meshcut.passes import FuseAttention
+from meshcut.passes import FuseAttention, UpdateRows
 from meshcut.passes.attention import fuse, left_alone
 from meshcut.passes.faults import STRICT_VARIABLE, pass_over, with_steady_faults
 from tests.passes.support import as_written, draw
@@ -76,6 +76,13 @@ def test_a_plan_that_has_passed_over_a_fault_is_not_cached(kind, monkeypatch, tm
         failing(meanwhile, itertools.repeat(RuntimeError("always")))
         assert plan_hash(kind) != wanted
     assert plan_hash(kind) == wanted
+
+
+def test_a_fault_in_one_rewrites_analysis_leaves_the_others(monkeypatch, caplog):
+    wanted = plan_hash("first", cache=False)
+    monkeypatch.delenv(STRICT_VARIABLE)
+    monkeypatch.setattr(UpdateRows, "applies_to", lambda *_: len(None))
+    assert plan_hash("first", cache=False) == wanted and "a fault in Meshcut" in caplog.text
 
 
 def test_faults_that_differ_each_time_give_no_plan():

@@ -56,3 +56,13 @@ def test_a_small_or_busy_table_is_left():
 @pytest.mark.parametrize("first", range(0, 60, 15))
 def test_drawn_programs(first):
     assert sum(judge_table(Table.drawn(seed)) for seed in range(first, first + 15)) >= 4
+
+
+def test_a_moment_in_float8_is_left():
+    def step(table, moment, ids):
+        moment = 0.9 * moment.astype(np.float32) + jax.grad(lambda table: (table[ids] ** 2).sum())(table)
+        return table - moment, moment.astype(jax.numpy.float8_e4m3fn)
+
+    table = np.ones((8192, 64), np.float32)
+    arguments = table, table.astype(jax.numpy.float8_e4m3fn), np.arange(8)
+    assert not UpdateRows(least_bytes=0).applies_to(as_written(step, *arguments).graph)

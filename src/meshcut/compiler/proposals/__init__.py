@@ -16,6 +16,7 @@ from meshcut.compiler.proposals.rerolling import rerolled
 from meshcut.compiler.proposals.stages import with_stages
 from meshcut.compiler.variant import Variant
 from meshcut.passes import MultiplyInFloat8, UpdateRows
+from meshcut.passes.faults import pass_over
 
 Proposer = Callable[[Variant, float], Iterable[Variant]]
 
@@ -38,10 +39,9 @@ def starting_point(
     if not options.as_written:
         # It is off for accelerators, where XLA's deterministic scatter may write one row at a time. Turn it on there
         # once that is timed: on CPUs it makes a recommender several times as fast (journal/untuned-models.md).
-        if not start.target.accelerator and UpdateRows().applies_to(start.graph):
-            start = start.attempt(UpdateRows()) or start
+        start = start if start.target.accelerator else _if_it_applies(start, UpdateRows())
         start = rerolled_and_fused(start, reroll) if may_fuse else reroll(start)
-        start = (MultiplyInFloat8.applies_to(start.graph) and start.attempt(MultiplyInFloat8())) or start
+        start = _if_it_applies(start, MultiplyInFloat8())
     if options.stages not in (None, 1):
         start = with_stages(start, options.stages, options.microbatches)
     elif options.microbatches is not None:
@@ -49,3 +49,13 @@ def starting_point(
     if options.stages is None and options.microbatches is None:
         start = replace(start, may_pipeline=True, _children={})
     return start.frozen() if options.as_written else start
+
+
+def _if_it_applies(variant: Variant, rewrite: UpdateRows | MultiplyInFloat8) -> Variant:
+    """A fault in the rewrite's analysis leaves out that rewrite alone, as one in the rewrite itself does."""
+    try:
+        applies = rewrite.applies_to(variant.graph)
+    except Exception as error:
+        pass_over(error, rewrite.activity)
+        return variant
+    return (variant.attempt(rewrite) if applies else None) or variant

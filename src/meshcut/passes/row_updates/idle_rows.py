@@ -145,8 +145,9 @@ def _keeps_value(op: Op, table: Value) -> bool:
     if op.name == "reduce_precision":
         kind = jnp.finfo(table.dtype)
         return bool(op.params["exponent_bits"] >= kind.nexp and op.params["mantissa_bits"] >= kind.nmant)
-    new = op.results[0].dtype
-    return op.name in ("convert_element_type", MATERIALIZE) and jnp.promote_types(table.dtype, new) == new
+    old, new = table.dtype, op.results[0].dtype
+    is_wider = min(old.itemsize, new.itemsize) > 1 and jnp.promote_types(old, new) == new  # Float8 has no promotion.
+    return op.name in ("convert_element_type", MATERIALIZE) and (old == new or is_wider)
 
 
 def _conditions_of(operands: Sequence[Idle]) -> tuple[Condition, ...]:

@@ -30,12 +30,11 @@ from meshcut.runtime.history.summary import Summary
 from meshcut.runtime.history.trimming import allow_trimming, trim
 from meshcut.storage.cloud.bucket import Bucket, Version
 
-SEGMENT_BYTES = 4 << 20
+SEGMENT_BYTES = 1 << 20
+"""It bounds the bytes that are uploaded each second."""
 UPLOAD_EVERY_S = 1.0
 """Google allows an object one write a second."""
-UPLOAD_BYTES_PER_S = 1 << 20
-"""Uploads become rarer as the object grows, to stay under this."""
-KNOWN_SEGMENTS = 8
+KNOWN_SEGMENTS = 32
 LAST_UPLOAD_PATIENCE_S = 20.0
 
 
@@ -115,8 +114,7 @@ class BucketHistory:
         lines: list[bytes] = []
         tail, deadline = EventTail(folder), math.inf
         while time.monotonic() < deadline:
-            size = len(self._end.recent) if self._end else 0
-            if is_last := is_over.wait(max(UPLOAD_EVERY_S, size / UPLOAD_BYTES_PER_S)):
+            if is_last := is_over.wait(UPLOAD_EVERY_S):
                 deadline = min(deadline, time.monotonic() + LAST_UPLOAD_PATIENCE_S)
             try:
                 while lines := lines or tail.read_block():
