@@ -81,3 +81,33 @@ def test_a_released_runs_base_with_no_checksums_is_refused():
     named = replace(ADAPTER, files={"adapter_config.json": b'{"base_model_name_or_path": "in-a-bin-file"}'})
     reader = mock.Mock(schema=SCHEMA)
     assert "no checksum shows that params/b" in find_change_of_base(reader, record("model.msgpack"), named)
+
+
+def described(tmp_path, own, later, is_on_other_base=False, **changes):
+    """Returns what a commit that was described as `own` is exported with, after a command that gave `later`."""
+    storage = commits.storage_of(tmp_path)
+    descriptions.keep(storage, later)
+    if not changes:
+        descriptions.keep(storage, own)
+    run, latest = record(descriptions.name_of(own)), record(descriptions.name_of(later))
+    log = mock.Mock(run=replace(latest, **changes))
+    return descriptions.describe_commit(storage, log, run, 2, is_on_other_base=lambda _: is_on_other_base)
+
+
+def with_files(folder, is_checked=True, **files):
+    return replace(folder, files={name.replace("_", "."): data for name, data in files.items()}, is_checked=is_checked)
+
+
+@pytest.mark.parametrize("is_checked", [False, True])
+def test_a_later_command_lends_its_weights_and_its_proof_but_never_its_files(tmp_path, is_checked):
+    own = with_files(ADAPTER, is_checked, config_json=b'{"eos": 2, "transformers_version": "4"}')
+    same = with_files(MODEL, config_json=b'{"eos": 2, "transformers_version": "5"}', template_jinja=b"later")
+    assert described(tmp_path, own, same, True) == replace(same, files={"config.json": same.files["config.json"]})
+    assert described(tmp_path, own, with_files(MODEL, config_json=b'{"eos": 7}'), True) == own
+    assert (described(tmp_path, own, same) == own) == is_checked
+
+
+def test_only_the_same_job_stands_in_for_a_description_that_is_lost(tmp_path):
+    with pytest.raises(BadInput, match="--fork-from"):
+        described(tmp_path, ADAPTER, MODEL, versions={})
+    assert described(tmp_path, ADAPTER, MODEL, versions={"meshcut": "later"}) == MODEL

@@ -33,6 +33,8 @@ from meshcut.commits.etcd.client import EtcdCluster
 from meshcut.commits.log import entries
 from meshcut.rpc import Secret
 from meshcut.storage.cloud.bucket import Bucket
+from tests.commits.etcd_cluster import TrialCluster
+from tests.commits.support import meshcut as command
 from tests.runtime.commands import Command, files_of, train
 from tests.support.needs import needs_etcd
 from tests.support.ports import free_ports
@@ -42,6 +44,7 @@ pytestmark = pytest.mark.processes
 OLD_RUNS = Path(__file__).with_name("old_runs")
 FIXTURE = OLD_RUNS / "3c9765a"
 SINCE_FORMAT_2 = ["1bebcaf0", "576af76d", "5a508dc6", "0.2.0"]
+RELEASED = [*SINCE_FORMAT_2, "0.3.0"]
 
 
 @pytest.fixture
@@ -116,7 +119,7 @@ def expected_total(step: int) -> list[int]:
 def resume_tokens(run_dir: Path, release: str, prefix=()) -> Command:
     """Resumes as a user would: first with no flag, and then with the one that a refusal asks for."""
     before, options = files_of(run_dir), {"job": OLD_RUNS / "tokens_job.py", "mesh": "data=2", "steps": 8}
-    if release in (*SINCE_FORMAT_2, "format-3"):  # The need for the flag depends on JAX's version and the processor.
+    if release in (*RELEASED, "format-3"):  # The need for the flag depends on JAX's version and the processor.
         return train(run_dir, "--allow-change", "numerics,program", **options, prefix=prefix)
     with train(run_dir, **options, prefix=prefix) as run:
         changes = re.search(r"--allow-change ([a-z,]+)", run.refusal())[1]
@@ -125,7 +128,7 @@ def resume_tokens(run_dir: Path, release: str, prefix=()) -> Command:
     return train(run_dir, "--allow-change", changes, **options, prefix=prefix)
 
 
-@pytest.mark.parametrize("release", ["43807c4", "66007733", *SINCE_FORMAT_2, "format-3"])
+@pytest.mark.parametrize("release", ["43807c4", "66007733", *RELEASED, "format-3"])
 def test_a_released_run_is_exported_and_goes_on_from_its_place_in_the_data(release, tmp_path):
     run_dir = shutil.copytree(OLD_RUNS / release, tmp_path / "run")
     assert [total_at(step, run_dir) for step in (2, 4, 6)] == [expected_total(step) for step in (2, 4, 6)]
@@ -178,7 +181,7 @@ def test_a_released_run_in_a_bucket_goes_on_with_its_base(release, tmp_path, buc
 
 
 @needs_etcd
-@pytest.mark.parametrize("release", ["66007733", *SINCE_FORMAT_2])
+@pytest.mark.parametrize("release", ["66007733", *RELEASED])
 def test_a_released_run_on_local_disks_goes_on_with_its_etcd_at_a_new_address(release, tmp_path):
     subprocess.run(["tar", "-xf", OLD_RUNS / f"{release}-local-disks.tar.xz", "-C", tmp_path], check=True)
     Secret.read_or_create(secret := tmp_path / "secret")
@@ -202,3 +205,42 @@ def test_a_released_run_on_local_disks_goes_on_with_its_etcd_at_a_new_address(re
             assert [total_at(step, run_dir) for step in (2, 6, 8)] == [expected_total(step) for step in (2, 6, 8)]
         finally:
             member.terminate()
+
+
+@pytest.fixture
+def without_etcd(tmp_path):
+    """Yields a function that unpacks a release's run on local disks, and returns its flags for an empty etcd."""
+
+    def unpack(release: str) -> list:
+        subprocess.run(["tar", "-xf", OLD_RUNS / f"{release}-local-disks.tar.xz", "-C", tmp_path], check=True)
+        commits.remember_etcd(tmp_path / "run", etcd := cluster.settings(0, name="run"))
+        Secret.read_or_create(secret := tmp_path / "secret")
+        return [*etcd.flags.split(), "--etcd-name=run", "--secret-file", secret]
+
+    with TrialCluster(tmp_path / "new", size=1) as cluster:
+        yield unpack
+
+
+@needs_etcd
+def test_a_run_of_0_2_0_is_exported_and_forked_by_its_receipts_once_etcd_is_lost(without_etcd, tmp_path):
+    flags, run_dir = without_etcd("0.2.0"), tmp_path / "run"
+    with pytest.warns(UserWarning, match="receipt"):
+        assert [total_at(step, run_dir) for step in (2, None)] == [expected_total(step) for step in (2, 6)]
+    assert f"--fork-from {run_dir}@6" in command("restore", run_dir, *flags, exit_code=1)
+    fork = "--fork-from", f"{run_dir}@6", "--allow-change=numerics,program,plan"
+    with train(tmp_path / "fork", *fork, job=OLD_RUNS / "tokens_job.py", mesh="data=2", steps=8) as run:
+        run.result()
+    assert total_at(8, tmp_path / "fork") == expected_total(8)
+    max(run_dir.glob("shards/.receipt-*")).unlink()  # So it looks if another machine has led since.
+    with pytest.raises(commits.Damaged, match="--step 4"):
+        total_at(None, run_dir)
+
+
+@needs_etcd
+def test_the_copy_of_a_log_that_0_3_0_made_is_restored_and_resumed(without_etcd, tmp_path):
+    flags, run_dir = without_etcd("0.3.0"), tmp_path / "run"
+    assert "with step 6." in command("restore", run_dir, *flags)
+    changes = "--allow-change=numerics,program,plan"
+    with train(run_dir, *flags, changes, job=OLD_RUNS / "tokens_job.py", mesh="data=2", steps=8) as run:
+        assert run.result()["committed_step"] == 8
+    assert [total_at(step, run_dir) for step in (2, 6, 8)] == [expected_total(step) for step in (2, 6, 8)]

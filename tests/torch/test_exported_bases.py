@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -74,6 +75,22 @@ def test_an_adapter_gets_its_base_once_that_has_other_values_at_a_resume(steps):
     bert().save_pretrained("sft")
     meshcut.train(job_on("sft"), steps=steps, run_dir="run")
     assert exports_its_base("run")
+
+
+def test_an_adapter_is_not_exported_onto_a_base_that_has_been_replaced():
+    from transformers import BertModel
+
+    meshcut.train(job_on("sft"), steps=1, run_dir="run")
+    BertModel.from_pretrained("sft").save_pretrained("again", max_shard_size=2000)
+    os.rename("sft", "first"), os.rename("again", "sft")
+    assert not exports_its_base("run")
+    config = json.loads((path := Path("sft/config.json")).read_text())
+    path.write_text(json.dumps(config | {"hidden_act": "relu"}))
+    with pytest.raises(BadInput, match="no longer the base"):
+        exports_its_base("run")
+    shutil.rmtree("sft"), os.rename("published", "sft")
+    with pytest.raises(BadInput, match="no longer the base"):
+        exports_its_base("run")
 
 
 def test_an_adapter_gets_its_base_if_a_fork_with_other_leaves_names_another():

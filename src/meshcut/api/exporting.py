@@ -7,14 +7,16 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from meshcut import commits
-from meshcut.commits.descriptions import describe_commit
+from meshcut.commits.descriptions import describe_again, describe_commit
 from meshcut.commits.failures import Retired
+from meshcut.commits.run_dir import OpenCommit
 from meshcut.deploy.ssh.services import HostedRun
 from meshcut.errors import BadInput
 from meshcut.job.model_folder import ModelFolder
 from meshcut.job.weights import Patterns, Renamings
 from meshcut.storage.kinds import bucket_url
 from meshcut.support.plain_numbers import as_annotated
+from meshcut.weights.bases import find_replaced_base
 from meshcut.weights.export import export_destination, export_safetensors
 from meshcut.weights.huggingface import export_huggingface
 from meshcut.weights.old_adapters import find_change_of_base
@@ -81,10 +83,7 @@ def export(
             for doubt in filter(None, (reader.loss, reader.doubt_about_data())):
                 warnings.warn(doubt, stacklevel=2)
             if huggingface:
-                find_change = partial(find_change_of_base, reader, reader.run)
-                folder = describe_commit(reader.storage, reader.log, reader.run, reader.commit.step, find_change)
-                _require_proof(folder, unproved)
-                destination.huggingface(reader, folder, dtype)
+                destination.huggingface(reader, _proved_folder(reader, unproved), dtype)
             else:
                 (destination.orbax if orbax else destination.safetensors)(Selection(reader, only, rename, dtype))
         return reader.commit.step
@@ -99,20 +98,32 @@ def export(
     return attempt(after)
 
 
-def _require_proof(folder: ModelFolder, accepts_unproved: bool) -> None:
+def _proved_folder(reader: OpenCommit, accepts_unproved: bool) -> ModelFolder:
     """Refuses a folder that is known to open as another model, and warns of what else its reader should know."""
+    run, step, again = reader.run, reader.commit.step, describe_again(reader.storage, reader.commit.step)
+    find_change, find_replaced = partial(find_change_of_base, reader, run), partial(find_replaced_base, run)
+    folder = describe_commit(reader.storage, reader.log, run, step, find_change, lambda own: bool(find_replaced(own)))
     if folder.difference and not accepts_unproved:
         raise BadInput(folder.refusal)
     notes = list(folder.notes)
+    if base := find_replaced(folder):
+        notes.append(f"The adapter opens on {base}, which is no longer the base that it was trained on.")
+        if not accepts_unproved:
+            raise BadInput(
+                f"{notes[-1]} Put that base back, or run the same `meshcut train` again, after which the export has "
+                "its own base. A finished run trains no further."
+            )
     if folder.difference:
         notes.append(f"The folder opens as another model than the trained one: {folder.difference}.")
     if not folder.is_checked:
         notes.append(
             "The release that made this commit did not prove that the folder opens as the trained model. To have "
-            "that done, run the same `meshcut train` again before you export. A finished run trains no further."
+            "that done, run the same `meshcut train` again before you export. A finished run trains no further. "
+            f"Has the job's config changed since? {again}"
         )
     for note in notes:
         warnings.warn(note, stacklevel=4)
+    return folder
 
 
 class _Files(NamedTuple):

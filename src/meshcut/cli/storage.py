@@ -9,6 +9,7 @@ from meshcut import commits, rpc
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, Servers, etcd_settings, parse_servers
 from meshcut.commits.latest import find_latest
 from meshcut.commits.replication import restoration
+from meshcut.commits.replication.receipts import find_receipt
 from meshcut.commits.replication.survivors import LIST_THEM, Survivors
 from meshcut.commits.storages.directories import LocalDisks
 from meshcut.deploy.mandate import create_run
@@ -63,6 +64,11 @@ def restore(
 
 def _restore(storage: LocalDisks, survivors: Survivors, step: int | None) -> str:
     copied = survivors.open_log()
+    if not copied.extent.length and (receipt := find_receipt(storage.shards(), storage.etcd.name, None)):
+        raise commits.Unreachable(
+            f"0.2.0 kept no copies of the log, but has left a receipt of step {receipt.step} here. Export that, or go "
+            f"on from it with a new --run-dir and --fork-from {storage.run_dir}@{receipt.step}."
+        )
     if not survivors.servers and step is None and copied.extent.length and (doubt := survivors.doubt(copied)):
         raise BadInput(f"{doubt} {LIST_THEM}")
     if copied.extent.length and step not in (None, last := latest.step if (latest := copied.retained.latest) else 0):

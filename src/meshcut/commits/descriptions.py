@@ -12,6 +12,7 @@ from collections.abc import Callable
 from pathlib import PurePosixPath
 
 import msgspec
+from msgspec.structs import replace
 
 from meshcut.commits.log import upgrade
 from meshcut.commits.log.reader import LogReader
@@ -20,6 +21,7 @@ from meshcut.commits.storages import Storage
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.model_folder import ADAPTER_CONFIG, ModelFolder, is_in_base
 
+_HASHED_NAME = re.compile(r"model-[0-9a-f]+\.msgpack")
 _STORE_AGAIN = "Run `meshcut train` on it again with that job, which stores it."
 
 
@@ -34,39 +36,71 @@ def keep(storage: Storage, folder: ModelFolder) -> None:
 
 
 def describe_commit(
-    storage: Storage, log: LogReader, run: Run, step: int, find_change: Callable[[ModelFolder], str] = lambda _: ""
+    storage: Storage,
+    log: LogReader,
+    run: Run,
+    step: int,
+    find_change: Callable[[ModelFolder], str] = lambda _: "",
+    is_on_other_base: Callable[[ModelFolder], bool] = lambda _: False,
 ) -> ModelFolder:
     """Returns the description for the commit of a step, which was made under the record `run`.
 
-    If that record has none that can be used, a later command's serves, provided that it ran the same program.
-    So it does if it has an adapter's base, since that command may have found the named base replaced, and if it is
-    the first to have been checked against the library's loader.
+    Its config and tokenizer are always its own. A later command with the same program and the same files may add a
+    proof, or a base that has been replaced since. Only one with the very same job may stand in for a missing one.
     `find_change` says how the commit differs from the base that an earlier release's adapter names.
     """
     latest = log.run
-    later = latest.invocation.model if latest and latest.has_program_of(run) else ""
-    later = "" if later == run.invocation.model else later
+    later = (
+        latest if latest and latest.has_program_of(run) and latest.invocation.model != run.invocation.model else None
+    )
     try:
         folder = read(storage, run.invocation.model)
         if run.invocation.model == upgrade.SHARED_DESCRIPTION:
-            _require_last_writer(storage, log, run, step)
-            lacking = left_out(run, folder)
-            change = f"the weights of its base came from {min(lacking.values())}" if lacking else find_change(folder)
-            if change:
-                raise BadInput(
-                    f"The release that committed step {step} described only the adapter, but {change}. "
-                    f"{_describe_again(storage, step)}"
-                )
-        elif later and (folder.names_a_base or not folder.is_checked):
-            with contextlib.suppress(MeshcutError):
-                newer = read(storage, later)
-                if not folder.is_checked or not newer.names_a_base:
-                    return newer
-        return folder
-    except MeshcutError:
-        if not later:
+            _require_sound(storage, log, run, step, folder, find_change)
+    except MeshcutError as problem:
+        if not (later and later.invocation.model):
             raise
-        return read(storage, later)
+        if not _has_job_of(later, run):
+            raise type(problem)(f"{problem}\nThe job has changed since. {describe_again(storage, step)}") from None
+        return read(storage, later.invocation.model)
+    if later and (not folder.is_checked or is_on_other_base(folder)):
+        with contextlib.suppress(MeshcutError):
+            return _with_proof_of(read(storage, later.invocation.model), folder)
+    return folder
+
+
+def _with_proof_of(later: ModelFolder, own: ModelFolder) -> ModelFolder:
+    """Returns a commit's own description, with the later one's weights and proof if that has the same files."""
+    if not later.has_settings_of(own):
+        return replace(own, difference=own.difference or later.difference)  # The program is the same.
+    added = {name for name in later.files.keys() - own.files.keys() if "base" not in PurePosixPath(name).parts[:-1]}
+    return replace(later, files={name: data for name, data in later.files.items() if name not in added})
+
+
+def _has_job_of(later: Run, run: Run) -> bool:
+    """Releases hash a job's source in different ways. Within one, the same job would have given the same file."""
+    old, new = run.invocation, later.invocation
+    is_other_release = later.versions.get("meshcut") != run.versions.get("meshcut")
+    is_same_source = is_other_release or (old.code_hash == new.code_hash and not _HASHED_NAME.fullmatch(old.model))
+    return is_same_source and old.settings == new.settings and old.data_hash in ("", new.data_hash)
+
+
+def _require_sound(
+    storage: Storage,
+    log: LogReader,
+    run: Run,
+    step: int,
+    folder: ModelFolder,
+    find_change: Callable[[ModelFolder], str],
+) -> None:
+    """Refuses the one description that the earliest releases kept, unless it is known to fit this commit."""
+    _require_last_writer(storage, log, run, step)
+    lacking = left_out(run, folder)
+    if change := f"the weights of its base came from {min(lacking.values())}" if lacking else find_change(folder):
+        raise BadInput(
+            f"The release that committed step {step} described only the adapter, but {change}. "
+            f"{describe_again(storage, step)}"
+        )
 
 
 def read(storage: Storage, name: str) -> ModelFolder:
@@ -111,11 +145,12 @@ def _require_last_writer(storage: Storage, log: LogReader, run: Run, step: int) 
     if not all(each.has_program_of(run) for each in log.last_runs_until(upgrade.LAST_FORMAT_WITH_SHARED_DESCRIPTION)):
         raise BadInput(
             f"The release that committed step {step} kept only the latest command's config, and that command ran "
-            f"another program. {_describe_again(storage, step)}"
+            f"another program. {describe_again(storage, step)}"
         )
 
 
-def _describe_again(storage: Storage, step: int) -> str:
+def describe_again(storage: Storage, step: int) -> str:
+    """Returns the advice by which any commit gets a description of this release's."""
     return (
         f"Run `meshcut train` with the job of step {step}, a new --run-dir, --steps {step} and "
         f"--fork-from {storage.run_dir}@{step}. That trains nothing, and you can export the fork."

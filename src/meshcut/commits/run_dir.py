@@ -13,6 +13,7 @@ from meshcut.commits.failures import Damaged, LogUnavailable, Retired
 from meshcut.commits.latest import find_latest
 from meshcut.commits.log.log import CommitLog
 from meshcut.commits.records import Checkpoint, Machine, Placement, Run, Save
+from meshcut.commits.replication.receipts import find_receipt
 from meshcut.commits.replication.streams import StreamedRanges
 from meshcut.commits.replication.survivors import LIST_THEM, Known
 from meshcut.commits.shards.open_files import opened_files
@@ -92,6 +93,14 @@ def open_to_read(
             yield Readable(storage, log if step is None else storage.open_log(skip_damaged=True))
             return
         assert loss
+        if survivors and not log and (receipt := find_receipt(storage.shards(), survivors.etcd.name, step)):
+            news = f"This run's last commits are those of 0.2.0, which has left a receipt of step {receipt.step} here."
+            if step is None and not receipt.is_latest(survivors):
+                raise type(loss)(
+                    f"{loss}\n{news} Another machine may have led since. {LIST_THEM} Or give --step {receipt.step}."
+                )
+            yield Readable(storage, receipt.log, f"etcd does not have the commit log now. {news}")
+            return
         if survivors and step is not None and survivors.heard:
             try:
                 (log := survivors.open_log(skip_damaged=True)).checkpoint(step)

@@ -1,5 +1,7 @@
 """Describes the Hugging Face folder that a run's state exports to. A run keeps this, so an export needs no job."""
 
+import contextlib
+import hashlib
 import json
 import os
 import posixpath
@@ -15,6 +17,11 @@ ADAPTER_CONFIG = "adapter_config.json"
 """The file in which PEFT names an adapter's base. A base that is in the folder itself has a name such as "./base"."""
 DIFFUSERS_ADAPTER = "pytorch_lora_weights.safetensors"
 _OF_ADAPTERS = (ADAPTER_CONFIG, DIFFUSERS_ADAPTER)
+_OF_THE_LAYOUT = {
+    *("base_model_name_or_path", "revision", "init_lora_weights", "layer_replication", "target_modules", "dtype"),
+    *("transformers_version", "peft_version", "_diffusers_version"),
+}
+"""The keys of configs that say how the weights are stored, or by which library. A proof may have to change those."""
 
 
 class FolderArray(msgspec.Struct, frozen=True, array_like=True):
@@ -55,6 +62,8 @@ class ModelFolder(msgspec.Struct, frozen=True):
     """For a narrow dtype, the leaves that the library keeps in float32 when it loads the model in that dtype."""
     notes: tuple[str, ...] = ()
     """What the user should know of the folder, such as why it has no tokenizer."""
+    base_configs: dict[str, str] = {}
+    """For each of the `named_bases`, the hash that its config had when the folder was proved."""
 
     def __or__(self, other: "ModelFolder") -> "ModelFolder":
         """Returns a folder with the files of both. Those of `other` count more."""
@@ -135,6 +144,36 @@ class ModelFolder(msgspec.Struct, frozen=True):
         adapters = (Path(name).parent for name in (*self.files, *self.weights) if Path(name).name in _OF_ADAPTERS)
         bases = {parent.parent for name in self.weights for parent in Path(name).parents if parent.name == "base"}
         return any(bases.isdisjoint((top, top.parent)) for top in adapters)
+
+    @property
+    def named_bases(self) -> list[str]:
+        """The directories, outside the folder, on which its adapters open. A hub's model is named by its revision."""
+        configs = (json.loads(data) for name, data in self.files.items() if Path(name).name == ADAPTER_CONFIG)
+        names = {config.get("base_model_name_or_path") or "" for config in configs}
+        return sorted(name for name in names if os.path.isabs(name) and os.path.isdir(name))
+
+    def has_settings_of(self, other: "ModelFolder") -> bool:
+        """Returns whether it has each of the other's files, but for what describing the same model again may change."""
+        return all(
+            name in self.files and _settings(name, self.files[name]) == _settings(name, data)
+            for name, data in other.files.items()
+        )
+
+
+def _settings(name: str, data: bytes) -> object:
+    if not name.endswith(".json"):
+        return None if Path(name).name == "README.md" else data
+    with contextlib.suppress(ValueError):
+        return json.loads(data, object_hook=lambda part: {key: part[key] for key in part.keys() - _OF_THE_LAYOUT})
+    return data
+
+
+def config_hash(base: str) -> str:
+    """Returns a hash of the settings in a base's config, or "" if it has none."""
+    with contextlib.suppress(OSError, TypeError):
+        settings = _settings(name := "config.json", Path(base, name).read_bytes())
+        return hashlib.blake2b(json.dumps(settings, sort_keys=True).encode(), digest_size=16).hexdigest()
+    return ""
 
 
 def json_file(content: object) -> bytes:

@@ -167,10 +167,23 @@ class WeightChoice:
         is_in_place = name in recorded.arrays and (str(array.path), array.place) == (known.path, known.place)
         if (array.shape, array.dtype) != (known.shape, known.dtype):
             return False
-        if is_in_place and self._stamps[known.path] == recorded.stamps.get(known.path):
+        if is_in_place and self._is_untouched(known.path, recorded):
             return True
         with _unchanged((), Disk()):
             return _describe(array).checksum == known.checksum
+
+    def has_all(self, path: str, recorded: InitialWeights, names: Collection[str]) -> bool:
+        """Returns whether a source has these leaves' arrays. Files that are known to be untouched are not read."""
+        stored = self._list(path).arrays.values()
+        untouched = {(str(one.path), one.place) for one in stored if self._is_untouched(str(one.path), recorded)}
+        wanted = [(recorded.absent | recorded.arrays)[name] for name in names]
+        moved = {(one.shape, one.checksum) for one in wanted if (one.path, one.place) not in untouched}
+        shapes = {shape for shape, _ in moved}
+        with _unchanged((), Disk()):
+            return moved <= {(one.shape, _describe(one).checksum) for one in stored if one.shape in shapes}
+
+    def _is_untouched(self, path: str, recorded: InitialWeights) -> bool:
+        return self._stamps[path] == recorded.stamps.get(path)
 
     def describe(self, given: tuple[Weights, ...]) -> InitialWeights:
         """Reads every chosen array, and returns what workers need to load the same. `given` are the flags' sources."""

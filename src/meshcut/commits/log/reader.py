@@ -316,7 +316,7 @@ class LogReader(EntryCache):
 
     @keeping_up
     def damaged_steps(self) -> list[int]:
-        """Returns the steps that are to be kept, but whose entries or records cannot be read."""
+        """Returns the steps that are to be kept, but cannot be read, as far as other entries name them."""
         whole, head = set(), self._head
         for entry, commit in self._kept(skip_damaged=True):
             with contextlib.suppress(Damaged):
@@ -328,7 +328,7 @@ class LogReader(EntryCache):
         except Damaged:
             kept |= {step for first, last, every in head.milestones for step in range(first.step, last.step + 1, every)}
         while head.latest_at is not None and head.latest and oldest and head.latest >= oldest:
-            kept.add(head.latest.step)
+            kept |= {head.latest.step, oldest.step}
             if head.latest == oldest:
                 break
             head = self._head_before(head.latest_at, skip_damaged=True)

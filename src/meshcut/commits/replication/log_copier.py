@@ -174,7 +174,8 @@ class LogCopier:
                 if shown.sealed >= self._extent.length > 0:
                     self.restored_on = shown.machine or machine.name
 
-        await asyncio.gather(*(ask(one) for one in roster.machines if (one.name, one.address) not in self._links))
+        sound = {key for key, link in self._links.items() if not link.problem}
+        await asyncio.gather(*(ask(one) for one in roster.machines if (one.name, one.address) not in sound))
 
     async def _wait(self, is_pending: Callable[[], bool], patience_s: float) -> None:
         deadline = asyncio.get_running_loop().time() + patience_s

@@ -79,10 +79,11 @@ def restore(storage: LocalDisks, survivors: Survivors, step: int | None = None) 
 
 def describe_restored(log: CommitLog) -> str:
     """Returns the words for what a restored log has, and for the kept commits that no copy had intact."""
-    lost = ", ".join(map(str, log.damaged_steps()))
-    return f"with {describe_latest(log)}" + f", but without these kept steps, whose entries are damaged: {lost}" * bool(
-        lost
-    )
+    if lost := log.damaged_steps():
+        return (
+            f"with {describe_latest(log)}, but without these kept steps, which are damaged: {', '.join(map(str, lost))}"
+        )
+    return f"with {describe_latest(log)}" + ", but with a damaged entry among the recent commits" * (not is_whole(log))
 
 
 def _bring_up_to_date(survivors: Survivors, source: Source, log: dict[int, bytes]) -> None:

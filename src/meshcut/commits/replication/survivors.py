@@ -171,6 +171,10 @@ class Survivors(LocalDisks):
         if self._peers:
             self._show({*self.servers} or {machine.address for machine in machines})
 
+    def has_notes(self, source: Source) -> bool:
+        """Returns whether a machine has answered with notes of the log's extent, which an emptied disk lacks."""
+        return source in self.shown and bool(self.shown[source].seen.length)
+
     def seal(self, below: int) -> str:
         """Has the copies that were heard take nothing more from the log, and reads them again. Returns any failure."""
         names, self._is_sealed = {source: one.machine for source, one in self.shown.items() if one.machine}, True
@@ -191,7 +195,7 @@ class Survivors(LocalDisks):
             return {None, *self.servers}
         machines: list[Machine] = []
         with contextlib.suppress(Damaged):
-            log = CommitLog(_Fetched(self.entries), skip_damaged=True)
+            log = CommitLog(Fetched(self.entries), skip_damaged=True)
             machines += placement.heirs if (placement := log.last_placement) else ()
             machines += log.roster.machines
         return {None, *(machine.address for machine in machines)}
@@ -215,7 +219,7 @@ class Survivors(LocalDisks):
         self._length = max([self._length, *(shown.length for shown in self.shown.values())])
         files = {name for shown in self.shown.values() for name in shown.files}
         for source in sorted(self.shown, key=lambda each: (-self.shown[each].length, self.shown[each].machine)):
-            if files <= self.files.keys() and _Fetched(self.entries).has_all_commits(self._length):
+            if files <= self.files.keys() and Fetched(self.entries).has_all_commits(self._length):
                 return
             with contextlib.suppress(BadCopy, ChannelClosed):
                 self._fetch_from(source)
@@ -246,7 +250,7 @@ class Survivors(LocalDisks):
             return expect(channel.receive(), kind)
 
 
-class _Fetched:
+class Fetched:
     """An `EntryStore` of entries in memory, for reading."""
 
     def __init__(self, found: dict[int, bytes]) -> None:

@@ -256,6 +256,11 @@ class FoundRun(msgspec.Struct, frozen=True):
             hosts = self._holders() or (list(self.facts) if note.members else [])
             hosts.sort(key=lambda host: not self.facts[host].holdings[note.run_dir].is_live)
             for host in hosts[: COORDINATORS + 1]:
+                if release := survey.other_release(self.facts[host]):
+                    problem += (
+                        f"\n  {host.name} has Meshcut {release} in {host.python}. Install this machine's release there."
+                    )
+                    continue
                 with Call(host, note.orders(host, arguments, secret_flag=secret_flag)) as call:
                     if (report := call.answer(Report, 2 * ANSWER_PATIENCE_S)) and report.result:
                         return report.result, doubt

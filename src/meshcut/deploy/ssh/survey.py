@@ -57,14 +57,21 @@ def ask(
 
 
 def ask_noted(hosts: Sequence[Host], run_dirs: Sequence[str]) -> tuple[dict[Host, Facts], dict[Host, str]]:
-    """Asks the hosts of a note. Where the Python that it names is gone or has an older Meshcut, this one's is tried."""
+    """Asks the hosts of a note. Where the Python that it names is gone or has another Meshcut, this one's is tried."""
     facts, silent = ask(hosts, run_dirs=run_dirs)
     stale = [host for host, why in silent.items() if host.python != sys.executable and host.python in why]
+    stale += [host for host, each in facts.items() if host.python != sys.executable and other_release(each)]
     found = {host.name: (host, each) for host, each in facts.items()}
     upgraded, _ = ask([replace(host, python=sys.executable) for host in stale], run_dirs=run_dirs)
     found |= {host.name: (host, each) for host, each in upgraded.items()}
     silent = {host: why for host, why in silent.items() if host.name not in found}
     return dict(found[host.name] for host in hosts if host.name in found), silent
+
+
+def other_release(facts: Facts) -> str:
+    """Returns a host's release of Meshcut if that is not this machine's, or else ""."""
+    theirs = facts.versions.get("meshcut", "unknown")
+    return "" if theirs == importlib.metadata.version("meshcut") else theirs
 
 
 def _call_each(hosts: Sequence[Host], call: Callable[[Host], T | str]) -> dict[Host, T | str]:

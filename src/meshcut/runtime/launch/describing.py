@@ -2,13 +2,15 @@
 
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from meshcut import commits
 from meshcut.commits import descriptions
 from meshcut.commits.log import upgrade
 from meshcut.commits.storages import Storage
 from meshcut.errors import MeshcutError
 from meshcut.job import Job
-from meshcut.job.model_folder import ModelFolder
+from meshcut.job.model_folder import ModelFolder, config_hash
 from meshcut.job.saved_leaves import ORIGINS, UNPROVED
 from meshcut.runtime.launch.beginning import Beginning
 from meshcut.support.contexts import setting
@@ -38,7 +40,8 @@ def _describe(
 
     def describe(changed: Iterable[str]) -> ModelFolder:
         with setting(ORIGINS, origins | dict.fromkeys(changed, "")):
-            return model_folder()
+            folder = model_folder()
+        return replace(folder, base_configs={base: config_hash(base) for base in folder.named_bases})
 
     if not (beginning.checkpoint and (run := beginning.run)):
         return describe(())
