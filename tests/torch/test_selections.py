@@ -239,13 +239,6 @@ def none_or_a_number(model, optimizer, given):
     return {"found": found is None}
 
 
-def an_assignment_in_a_test(model, optimizer, given):
-    scale = 1.0
-    if given["factor"] > 1 and (scale := given["x"].mean()) > 0:
-        pass
-    return {"scale": scale}
-
-
 def shared_after_one_branch(model, optimizer, given):
     if given["factor"] > 1:
         one = other = given["x"] + 1
@@ -256,7 +249,6 @@ def shared_after_one_branch(model, optimizer, given):
 
 
 REFUSED = {
-    an_assignment_in_a_test: "needs a tensor's value",
     shared_after_one_branch: "selected from",
     lambda model, _, x: {"all": F.mse_loss(x["x"][:, :1][x["labels"] > 0], x["x"][:, 0][x["labels"] > 0])}: "shape",
     a_write_to_what_was_selected: "selected from",

@@ -147,7 +147,23 @@ def recomputation(node: Any) -> object:
     hooks = torch._C._autograd._top_saved_tensors_default_hooks(True)
     if hooks and getattr(hooks[0], "__qualname__", "").startswith("_recomputation_hook"):
         return hooks[0]
-    return node if type(node).__name__ == "CheckpointFunctionBackward" else None
+    return node if is_checkpoint(node) else None
+
+
+def is_checkpoint(node: Any) -> bool:
+    """Tells whether an autograd node stands for a whole segment, whose graph is made only in the backward pass."""
+    return type(node).__name__ == "CheckpointFunctionBackward"
+
+
+def running_backward_by(function: Callable[..., Any]) -> AbstractContextManager[Any]:
+    """Has `backward` and `grad` call a function, with autograd's engine and its arguments."""
+    engine = partial(function, torch.autograd.graph._engine_run_backward)
+    return mock.patch.object(torch.autograd, "_engine_run_backward", engine)
+
+
+def base_of(tensor: torch.Tensor) -> torch.Tensor:
+    """Returns the tensor that autograd takes another to be a view of, or else that one."""
+    return tensor if tensor._base is None else tensor._base
 
 
 def as_compiling() -> AbstractContextManager[Any]:

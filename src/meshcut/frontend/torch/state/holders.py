@@ -189,7 +189,7 @@ def _of_function(function: types.FunctionType) -> Iterator[Holder]:
         yield _fixed(modules)
         if not names.isdisjoint(_BY_NAME) or names >= {"sys", "modules"}:
             names = names | {name for name in function.__globals__ if not name.startswith("__")}
-        yield _globals(function.__globals__, sorted(names))
+        yield of_globals(function.__globals__, sorted(names))
         if "setattr" in names or any(dis.opmap["STORE_ATTR"] in each.co_code[::2] for each in nested_code(code)):
             yield _fixed(_inner_modules([*modules.values(), *map(function.__globals__.get, sorted(names))], names))
     elif is_model_file(code.co_filename):
@@ -403,7 +403,9 @@ def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection
     return Holder(label, mapping.copy if type(mapping) is dict else read, write, followed, live=live)
 
 
-def _globals(variables: dict[str, Any], names: list[str]) -> Holder:
+def of_globals(variables: dict[str, Any], names: list[str]) -> Holder:
+    """Returns some of a module's variables."""
+
     def write(contents: dict[str, Any]) -> None:
         for name in set(names) - contents.keys():
             variables.pop(name, None)

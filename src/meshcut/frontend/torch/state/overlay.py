@@ -193,10 +193,17 @@ class TensorStates:
         return [each.tensor for each in self._states if tensors.contents_of(each.tensor) is not each.contents]
 
     def has_other_forms(self) -> bool:
-        """Tells whether a tensor has another shape, strides or dtype, or has begun or ceased to require a gradient."""
+        """Tells whether a tensor has another shape or dtype, or has begun or ceased to get a gradient."""
         with private.without_function_modes():
-            pairs = ((x.tensor, x.data, x.requires_grad) for x in self._states)
-            return any(now.requires_grad != was or Geometry.of(now) != Geometry.of(old) for now, old, was in pairs)
+            return any(_form(each.tensor) != each.form for each in self._states)
+
+    def undo_moves(self) -> list[tuple[torch.Tensor, torch.Tensor]]:
+        """Gives each tensor its old `data` if that was replaced, and returns those tensors with what they have had."""
+        with private.without_function_modes():
+            moves = [(each, each.tensor.data) for each in self._states if each.has_moved()]
+            for state, _ in moves:
+                state.tensor.data = state.data
+        return [(state.tensor, data) for state, data in moves]
 
     def restore_elements(self) -> None:
         """Gives the tensors their elements again, and leaves it to each whether it requires a gradient."""
@@ -222,21 +229,28 @@ class _TensorState(NamedTuple):
     data: torch.Tensor
     """Another tensor on its storage, since assigning to `data` gives it a new one."""
     contents: tensors.Contents | None
-    requires_grad: bool
+    form: tuple[Any, ...]
 
     @staticmethod
     def of(tensor: torch.Tensor) -> "_TensorState":
         with private.without_function_modes():
-            return _TensorState(tensor, tensor.data, tensors.contents_of(tensor), tensor.requires_grad)
+            return _TensorState(tensor, tensor.data, tensors.contents_of(tensor), _form(tensor))
 
     def restore(self) -> None:
         with private.without_function_modes():
             self.restore_elements()
-            if self.tensor.requires_grad != self.requires_grad and self.tensor.is_leaf:
-                self.tensor.requires_grad_(self.requires_grad)
+            if self.tensor.requires_grad != self.form[0] and self.tensor.is_leaf:
+                self.tensor.requires_grad_(self.form[0])
+
+    def has_moved(self) -> bool:
+        tensor, data = self.tensor, self.data
+        return tensor.untyped_storage() is not data.untyped_storage() or Geometry.of(tensor) != Geometry.of(data)
 
     def restore_elements(self) -> None:
-        tensor, data = self.tensor, self.data
-        if tensor.untyped_storage() is not data.untyped_storage() or Geometry.of(tensor) != Geometry.of(data):
-            tensor.data = data
-        tensors.attach(tensor, self.contents)
+        if self.has_moved():
+            self.tensor.data = self.data
+        tensors.attach(self.tensor, self.contents)
+
+
+def _form(tensor: torch.Tensor) -> tuple[Any, ...]:
+    return tensor.requires_grad, tensor.retains_grad, tensor.shape, tensor.dtype

@@ -16,9 +16,11 @@ import torch
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.patching import replaced, replaced_at, sites_of, stand_in
 from meshcut.frontend.torch.state.heap import Snapshot
+from meshcut.frontend.torch.symbolic import refusals
 from meshcut.frontend.torch.symbolic.callers import may_catch
+from meshcut.frontend.torch.symbolic.extremes import Extremes
 from meshcut.frontend.torch.symbolic.numbers import NOT_CAUGHT, Number
-from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of, entangle
 from meshcut.project.own_code import is_users_file
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
@@ -64,7 +66,8 @@ class PythonMath:
 
     def __init__(self, snapshot: Snapshot) -> None:
         functions = [each for each in snapshot.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
-        kinds = {kind for each in snapshot.instances(torch.optim.Optimizer) for kind in type(each).__mro__}
+        self._optimizers = snapshot.instances(torch.optim.Optimizer)
+        kinds = {kind for each in self._optimizers for kind in type(each).__mro__}
         functions += [function for kind in kinds for function in _functions_beside(kind)]
         functions += _functions_beside(private.BatchNorm)
         self._namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
@@ -79,7 +82,8 @@ class PythonMath:
     @contextlib.contextmanager
     def shown(self, may_import: bool = False) -> Iterator[None]:
         """Returns the context in which that holds. Looking for the modules that the block imports takes time."""
-        builtins: dict[str, Any] = {"max": _extreme(max, torch.gt), "min": _extreme(min, torch.lt)}
+        extremes = Extremes(self._optimizers)
+        builtins: dict[str, Any] = {"max": _extreme(max, torch.gt, extremes), "min": _extreme(min, torch.lt, extremes)}
         builtins |= {"float": _conversion(float), "int": _conversion(int), "type": _TYPE}
         added = [(each, name) for each in self._namespaces for name in builtins if name not in each]
         added = [(each, name) for each, name in added if name == "type" or (id(each), name) not in self._as_objects]
@@ -87,7 +91,7 @@ class PythonMath:
             variables[name] = builtins[name]
         try:
             patches = replaced(self._substitutes, self._namespaces) if may_import else replaced_at(self._sites)
-            with patches, private.radam_in_float64():
+            with patches, private.radam_in_float64(), private.running_backward_by(extremes.backward):
                 yield
         finally:
             for variables, name in added:
@@ -164,10 +168,15 @@ def _power(original: Callable[..., Any], base: Any, exponent: Any) -> Any:
     return (base * 1.0) ** exponent
 
 
-def _extreme(original: Callable[..., Any], is_better: Callable[..., torch.Tensor]) -> Callable[..., Any]:
+def _extreme(
+    original: Callable[..., Any], is_better: Callable[..., torch.Tensor], extremes: Extremes
+) -> Callable[..., Any]:
     def better(one: Any, other: Any) -> Any:
         if isinstance(one, TracedTensor) or isinstance(other, TracedTensor):
-            return torch.where(other > one if is_better is torch.gt else other < one, other, one)
+            result = extremes.chosen(other > one if is_better is torch.gt else other < one, other, one)
+            for each in filter(torch.is_tensor, (one, other)):
+                entangle(result, each, refusals.selected_and_written())
+            return result
         one, other = (each.tensor if isinstance(each, Number) else as_number(each).tensor for each in (one, other))
         return Number(torch.where(is_better(other, one), other, one))
 

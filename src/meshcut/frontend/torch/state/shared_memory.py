@@ -19,7 +19,7 @@ import torch
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.state.heap import Place, Snapshot
 from meshcut.frontend.torch.state.holders import COPIED_BYTES, Holder, bytes_of, hash_of_bytes
-from meshcut.frontend.torch.symbolic import refusals, tensors, values
+from meshcut.frontend.torch.symbolic import conditionals, refusals, tensors, values
 from meshcut.frontend.torch.symbolic.dtypes import tensor_of
 from meshcut.frontend.torch.symbolic.values import Value
 from meshcut.frontend.torch.symbolic.views import Geometry
@@ -88,9 +88,10 @@ class SharedMemory:
             loan.hash_in_state = loan.hash_in_state or hash_of_bytes(bytes_of(loan.real))
 
     def note_written(self, tensor: torch.Tensor, read: Callable[[Geometry], Value]) -> None:
-        """Passes a write on to the arrays of a tensor's storage."""
+        """Passes a write on to the arrays of a tensor's storage, unless it may not happen."""
         for loan in list(loans := getattr(tensor.untyped_storage(), "loans", [])):
-            if (value := read(loan.view)).is_known and loan.real.nbytes <= COPIED_BYTES:
+            value = read(loan.view)
+            if value.is_known and loan.real.nbytes <= COPIED_BYTES and not conditionals.enclosing.get():
                 with private.without_modes():
                     loan.real.copy_(tensor_of(values.contents(value)))
                 loan.hash_in_state = loan.hash_in_state and hash_of_bytes(bytes_of(loan.real))
@@ -143,11 +144,13 @@ def local_variables() -> Iterator[Holder]:
     frame: FrameType | None = sys._getframe()
     while frame and frame.f_globals.get("__name__") != "meshcut.frontend.torch.tracing.session":
         if is_model_file(frame.f_code.co_filename):
-            yield _of_frame(frame)
+            yield of_frame(frame)
         frame = frame.f_back
 
 
-def _of_frame(frame: FrameType) -> Holder:
+def of_frame(frame: FrameType) -> Holder:
+    """Returns a running function's variables. A write leaves those alone that it does not name."""
+
     def write(contents: dict[str, Any]) -> None:
         frame.f_locals.update(contents)
         if sys.version_info < (3, 13):  # Until then, `f_locals` is a copy.

@@ -168,8 +168,9 @@ def shares_memory_at_first() -> Untraceable:
 
 def selected_and_written() -> Untraceable:
     return Untraceable(
-        "This uses a tensor that an `if` has selected, or that it was selected from, and the other was written to.",
-        "Have each branch give a tensor of its own, with clone().",
+        "This uses a tensor that an `if`, `max` or `min` has selected, or that it was selected from, and the other was "
+        "written to.",
+        "Give each a tensor of its own, with clone().",
     )
 
 

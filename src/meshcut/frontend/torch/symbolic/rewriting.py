@@ -1,12 +1,10 @@
 """Rewrites chosen `if`s of a file, so that both of their branches can run. selection.py then selects the results.
 
-    if TEST:            if B.begin(site, TEST, names that the branches use, names that they assign):
+    if TEST:            if B.begin(site, TEST, ...):
         x = 1               x = 1
     else:               if B.switch(site):
-        x = 2               (x gets its earlier value back)
-                            x = 2
+        x = 2               x = 2
                         B.end(site)
-                        (x gets the selected value)
 
 A branch that returns takes the rest of its function into the other one. For a test that Python can decide, the
 rewritten code does what the original does.
@@ -28,6 +26,13 @@ HELPER = "__meshcut_branches__"
 """The builtin that the rewritten code calls, which is `B` above."""
 RESULT = "the result"
 _SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
+_SUSPENDING = (ast.Yield, ast.YieldFrom, ast.Await, ast.AsyncFor, ast.AsyncWith)
+"""These run other code in the middle of a branch. Any other way out of one leaves it open, which is refused."""
+_ARITHMETIC = (
+    *(ast.Expr, ast.Assign, ast.AugAssign, ast.If, ast.IfExp, ast.Pass, ast.Name, ast.Constant, ast.Tuple, ast.Call),
+    *(ast.BinOp, ast.UnaryOp, ast.BoolOp, ast.Compare, ast.Subscript, ast.Slice, ast.keyword, ast.expr_context),
+    *(ast.operator, ast.unaryop, ast.boolop, ast.cmpop),
+)
 
 
 @lru_cache(64)
@@ -64,7 +69,8 @@ class _Rewriter(ast.NodeTransformer):
         return module
 
     def _is_chosen(self, node: Any) -> bool:
-        return isinstance(node, ast.If | ast.IfExp) and any(line in self._lines for line in _lines(node.test))
+        is_named = isinstance(node, ast.If | ast.IfExp) and any(line in self._lines for line in _lines(node.test))
+        return is_named and not any(isinstance(each, _SUSPENDING) for each in _in_scope([node]))
 
     def visit_FunctionDef(self, node: ast.FunctionDef) -> Any:
         if any(self._is_chosen(each) and _returns(each) for each in _in_scope(node.body)):
@@ -75,8 +81,7 @@ class _Rewriter(ast.NodeTransformer):
         return node
 
     def visit_IfExp(self, node: ast.IfExp) -> Any:
-        arms = [node.body, node.orelse]
-        is_chosen, used = self._is_chosen(node) and not _assigns(arms), _names(arms, ast.Load)
+        is_chosen, used = self._is_chosen(node), _operands([node.body, node.orelse])
         self.generic_visit(node)
         return self._choice(node.test, node.body, node.orelse, used, node) if is_chosen else node
 
@@ -84,28 +89,17 @@ class _Rewriter(ast.NodeTransformer):
         if not self._is_chosen(node):
             return self.generic_visit(node)
         arms, site = [*node.body, *node.orelse], next(self._sites)
-        used, assigned = _names(arms, ast.Load), _names(arms, ast.Store)
-        everywhere = Counter(x.id for x in ast.walk(self._function) if isinstance(x, ast.Name))
-        inside = Counter(x.id for arm in arms for x in ast.walk(arm) if isinstance(x, ast.Name))
-        outer = {
-            x for each in ast.walk(self._function) if isinstance(each, ast.Global | ast.Nonlocal) for x in each.names
-        }
-        outer |= {x.arg for x in ast.walk(self._function) if isinstance(x, ast.arg)}
-        kept = tuple(name for name in assigned if name in outer or everywhere[name] > inside[name] or name == RESULT)
+        elsewhere = _mentions([self._function]) - _mentions(arms)
+        private = tuple(x for x in _mentions(arms) if x not in elsewhere and x != RESULT)
+        used = _operands(arms)
         self.generic_visit(node)
+        first = ast.If(_call("begin", site, self._decided(node.test), used, private), node.body, [])
+        second = ast.If(_call("switch", site), node.orelse or [ast.Pass()], [])
+        return [ast.copy_location(each, node.test) for each in (first, second, ast.Expr(_call("end", site)))]
 
-        def assignments() -> list[ast.stmt]:
-            pairs = ((_call("has", site, x), ast.Name(x, ast.Store()), _call("value", site, x)) for x in assigned)
-            return [ast.If(has, [ast.Assign([target], value)], []) for has, target, value in pairs]
-
-        begin = _call("begin", site, self._decided(node.test), used, assigned, kept)
-        otherwise = ast.If(_call("switch", site), [*assignments(), *node.orelse] or [ast.Pass()], [])
-        statements = [ast.If(begin, node.body, []), otherwise, ast.Expr(_call("end", site)), *assignments()]
-        return [ast.copy_location(each, node.test) for each in statements]
-
-    def _choice(self, test: ast.expr, one: ast.expr, other: ast.expr, used: tuple[str, ...], at: ast.AST) -> ast.expr:
+    def _choice(self, test: ast.expr, one: ast.expr, other: ast.expr, used: Any, at: ast.AST) -> ast.expr:
         site, none = next(self._sites), ast.Constant(None)
-        first = ast.IfExp(_call("begin", site, self._decided(test), used, (), ()), one, none)
+        first = ast.IfExp(_call("begin", site, self._decided(test), used, ()), one, none)
         return ast.copy_location(_call("end", site, first, ast.IfExp(_call("switch", site), other, none)), at)
 
     def _decided(self, test: ast.expr) -> ast.expr:
@@ -117,11 +111,11 @@ class _Rewriter(ast.NodeTransformer):
             middle, last = test.comparators
             halves = ast.Compare(test.left, test.ops[:1], [middle]), ast.Compare(middle, test.ops[1:], [last])
             test = ast.copy_location(ast.BoolOp(ast.And(), list(halves)), test)
-        if not isinstance(test, ast.BoolOp) or _assigns(test.values[1:]):
+        if not isinstance(test, ast.BoolOp):
             return test
         first, *others = test.values
         following = ast.copy_location(ast.BoolOp(test.op, others), test) if others[1:] else others[0]
-        used, rest = _names(others, ast.Load), self._choice(following, true, false, (), test)
+        used, rest = _operands(others), self._choice(following, true, false, (), test)
         one, other = (rest, false) if isinstance(test.op, ast.And) else (true, rest)
         return self._choice(first, one, other, used, test)
 
@@ -148,19 +142,22 @@ def _in_scope(nodes: Sequence[ast.AST]) -> Iterator[ast.AST]:
             yield from _in_scope(list(ast.iter_child_nodes(node)))
 
 
-def _assigns(nodes: Sequence[ast.AST]) -> bool:
-    """Tells whether some expressions have a `:=`. Only a statement's assignments are selected."""
-    return any(isinstance(each, ast.NamedExpr) for node in nodes for each in ast.walk(node))
-
-
 def _returns(node: ast.AST) -> bool:
     return any(isinstance(each, ast.Return) for each in _in_scope([node]))
 
 
-def _names(nodes: Sequence[ast.AST], context: type) -> tuple[str, ...]:
-    """Returns the variables that some nodes read or assign to. `x += 1` does both."""
-    found = (x for node in nodes for x in ast.walk(node) if isinstance(x, ast.Name))
-    return tuple(dict.fromkeys(x.id for x in found if context is ast.Load or not isinstance(x.ctx, ast.Load)))
+def _mentions(nodes: Sequence[ast.AST]) -> Counter[str]:
+    """Counts the uses of each variable."""
+    found = [x for node in nodes for x in ast.walk(node)]
+    declared = (name for x in found if isinstance(x, ast.Global | ast.Nonlocal) for name in x.names)
+    return Counter([*(x.id for x in found if isinstance(x, ast.Name)), *declared])
+
+
+def _operands(nodes: Sequence[ast.AST]) -> tuple[str, ...] | None:
+    """Returns the variables of code that is only arithmetic, calls and assignments to variables, and else None."""
+    others = (x for node in nodes for x in ast.walk(node) if not isinstance(x, _ARITHMETIC))
+    is_plain = all(isinstance(x, ast.Attribute) and isinstance(x.ctx, ast.Load) for x in others)
+    return tuple(_mentions(nodes)) if is_plain else None
 
 
 def _lines(node: Any) -> range:

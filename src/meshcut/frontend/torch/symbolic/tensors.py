@@ -1,7 +1,9 @@
 """Defines the tensors that traced code sees. They are on the CPU but hold no data, and each storage has a `Value`."""
 
 import weakref
+from collections.abc import Callable
 from contextlib import AbstractContextManager
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from functools import cache
 from typing import Any
@@ -116,7 +118,13 @@ def is_unknown_scalar(x: Any) -> bool:
     return contents is not None and not contents.value.is_known
 
 
+before_writes: ContextVar[tuple[Callable[..., None], ...]] = ContextVar("before_writes", default=())
+"""These get the arguments of each call of `attach`. Every write in a branch goes through that."""
+
+
 def attach(tensor: torch.Tensor, contents: Contents | None) -> None:
+    for note in before_writes.get():
+        note(tensor, contents)
     setattr(tensor.untyped_storage(), "contents", contents)  # noqa: B010
 
 
@@ -127,8 +135,10 @@ def forbid(storage: torch.UntypedStorage, refusal: Untraceable) -> None:
 
 def entangle(one: torch.Tensor, other: torch.Tensor, refusal: Untraceable) -> None:
     """Notes that two tensors may be one in eager PyTorch. Once either is written, the other may not be used."""
-    for ours, theirs in ((one, other), (other, one)):
-        vars(ours.untyped_storage()).setdefault("twins", []).append((weakref.ref(theirs.untyped_storage()), refusal))
+    for ours, theirs in ((one, other), (other, one)) if isinstance(other, TracedTensor) else ():
+        notes = vars(ours.untyped_storage())
+        alive = [each for each in notes.get("twins", ()) if each[0]() is not None]
+        notes["twins"] = [*alive, (weakref.ref(theirs.untyped_storage()), refusal)]
 
 
 def note_written(tensor: torch.Tensor) -> None:

@@ -30,7 +30,7 @@ _IN_A_STEP = (
 LEAST_DATASET = 10_000
 """`make` often reaches a dataset, for its length. That would take long to walk, and needs no undoing."""
 _HOOKS = private.HOOKS_OF_ALL_MODULES + private.HOOKS_OF_ALL_OPTIMIZERS
-_NOTICED = ("callbacks", "registries")
+NOTICED = ("callbacks", "registries")
 """The roots that gain items as the recordings come upon them."""
 _NAMED = ("params/", "buffers/", "optimizer/", "grads/")
 
@@ -147,7 +147,7 @@ class Session:
 
 def changes_between(one: Snapshot, other: Snapshot) -> list[Change]:
     """Returns the changes between two of a session's snapshots. It is none that only one has come upon a root."""
-    return [each for each in one.changes_until(other) if each.after.group.owner.path not in _NOTICED]
+    return [each for each in one.changes_until(other) if each.after.group.owner.path not in NOTICED]
 
 
 def leaf_name(path: str) -> str:

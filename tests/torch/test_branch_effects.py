@@ -1,0 +1,369 @@
+"""Whatever a branch does is selected, or the step is refused. `max` and `min` are branches too.
+
+PYTEST_DONT_REWRITE, since only code that was compiled from its file as it stands can be selected.
+"""
+
+import math
+import os
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+import meshcut.torch  # noqa: E402
+from meshcut import BadInput  # noqa: E402
+from tests.torch import stateful_jobs  # noqa: E402
+from tests.torch.eager_loop import initial_state, translated  # noqa: E402
+from tests.torch.test_selections import assert_as_eager, batch, loss_of, make, update  # noqa: E402
+
+
+def writes_to_from_numpy(x):
+    weights = torch.from_numpy(np.ones(3, "float32"))
+    if x > 0:
+        weights[0] = 0.1
+    return weights.mean()
+
+
+def backward_if(x, loss):
+    if x > 0:
+        loss.backward()
+
+
+def reaches_its_callers_leaf(x):
+    leaf = torch.ones((), requires_grad=True)
+    leaf.grad = torch.zeros(())
+    backward_if(x, 3 * leaf)
+    return leaf.grad
+
+
+def runs_a_hook_by_grad(x):
+    leaf, seen = torch.ones((), requires_grad=True), torch.zeros(())
+    (y := 2 * leaf).register_hook(lambda grad: seen.add_(grad))
+    loss = 3 * y
+    if x > 0:
+        torch.autograd.grad(loss, leaf)
+    return seen
+
+
+def writes_to_a_base(x):
+    whole = torch.ones(4)
+    view = whole[:2]
+    if x > 0:
+        view._base.mul_(0.5)
+    return whole.sum()
+
+
+def writes_through_another_dtype(x):
+    whole = torch.ones(2, 2)
+    if x > 0:
+        whole.view(torch.int32)[0] = 0
+    return whole.sum()
+
+
+def replaces_data(x):
+    tensor = torch.ones(2)
+    saved = tensor.data
+    if x > 0:
+        tensor.data = tensor.data * 3
+    return tensor.sum() + 10 * saved.sum()
+
+
+class Damper:
+    def weight(self, x):
+        __weight = 1.0
+        if x > 0:
+            __weight = 0.1
+        return __weight
+
+
+def assigns_to_a_mangled_name(x):
+    return Damper().weight(x)
+
+
+def carries_a_variable_through_a_loop(x):
+    total = 0.0
+    for at, value in enumerate([x + 2, x + 3, x - 1, x * 2, x + 4]):
+        if at == 0 or value > 1:
+            total += before if at else 0.0  # noqa: F821
+            before = value.item()  # noqa: F841
+    return total
+
+
+def is_read_through_locals(x):
+    if x > 0:
+        spike = 1.0
+    else:
+        spike = 0.0  # noqa: F841
+    return locals()["spike"]
+
+
+def imports(x):
+    if x > 0:
+        from math import e as base
+    else:
+        from math import pi as base
+    return base
+
+
+def captures(x):
+    scale = 1.0
+    if x > 0:
+        match [3.0]:
+            case [scale]:
+                pass
+    return scale
+
+
+def assigns_in_a_test(x):
+    scale = 1.0
+    if x > 0 and (scale := 3 * x.item()) > 0:
+        pass
+    return scale
+
+
+def assigns_in_an_inner_function(x):
+    def double():
+        nonlocal scale
+        scale *= 2
+
+    scale = 1.0
+    if x > 0:
+        double()
+    return scale
+
+
+def binds_in_one_branch(x):
+    if x > 0:
+        late = 3.0
+    return late if x > 0 else 0.0
+
+
+def defines_a_function_of_its_own(x):
+    if x <= 0:
+        return 0.0
+
+    def double(y):
+        return 2 * y
+
+    return double(x.item())
+
+
+def leaves_different_temporaries(x):
+    if x > 0:
+        word, y = "up", x + 1
+        print(word)
+    else:
+        word, y = None, x - 1
+    return y
+
+
+def hooks_a_tensor_of_its_own(x):
+    result = 0.0
+    if x > 0:
+        y = 2 * (leaf := torch.ones((), requires_grad=True))
+        y.register_hook(lambda grad: grad * 5)
+        result = torch.autograd.grad(y, leaf)[0]
+    return result
+
+
+def casts_under_an_autocast(x):
+    weight, y = torch.ones(1, 1, requires_grad=True), 0.0
+    with torch.autocast("cpu"):
+        if x > 0:
+            y = (weight @ weight).item()
+        return (weight @ weight).item() + y
+
+
+SELECTED = [writes_to_from_numpy, reaches_its_callers_leaf, runs_a_hook_by_grad, writes_to_a_base, replaces_data]
+SELECTED += [writes_through_another_dtype, assigns_to_a_mangled_name, carries_a_variable_through_a_loop, imports]
+SELECTED += [is_read_through_locals, captures, assigns_in_a_test, assigns_in_an_inner_function, binds_in_one_branch]
+SELECTED += [defines_a_function_of_its_own, leaves_different_temporaries, hooks_a_tensor_of_its_own]
+SELECTED += [casts_under_an_autocast]
+
+
+def reporting(function):
+    return lambda model, optimizer, given: {"y": function(given["labels"][0].float())}
+
+
+@pytest.mark.parametrize("function", SELECTED)
+def test_an_effect_is_selected(function):
+    assert_as_eager(make, reporting(function))
+
+
+def hooks_a_node(x):
+    y = 2 * (leaf := torch.ones((), requires_grad=True))
+    if x > 0:
+        y.grad_fn.register_prehook(lambda grads: (grads[0] / 10,))
+    return torch.autograd.grad(y, leaf)[0]
+
+
+def leaves_a_cast_in_autocasts_cache(x):
+    weight = torch.ones(1, 1, requires_grad=True)
+    with torch.autocast("cpu"):
+        if x > 0:
+            weight.data.mul_(2)
+            weight @ weight
+        return (weight @ weight).item()
+
+
+def defines_two_functions(x):
+    if x > 0:
+
+        def weighted():
+            return 1.0
+    else:
+
+        def weighted():
+            return 2.0
+
+    return weighted()
+
+
+def terms(x):
+    if x > 0:
+        yield 1.0
+
+
+def yields(x):
+    return sum(terms(x))
+
+
+def asks_whether_it_is_bound(x):
+    if x > 0:
+        late = 1.0  # noqa: F841
+    return "late" in locals()
+
+
+def carries_a_text_through_a_loop(x):
+    total = 0.0
+    for at in range(3):
+        if at == 0 or x > 0:
+            total += len(text) if at else 0  # noqa: F821
+            text = "a" * at  # noqa: F841
+    return total
+
+
+def writes_to_a_shared_array(x):
+    weights = torch.from_numpy(array := np.ones(3, "float32"))
+    if x > 0:
+        weights[0] = 0.1
+    return float(array.sum())
+
+
+def sets_the_environment(x):
+    if x > 0:
+        os.environ["MESHCUT_TEST_OF_A_BRANCH"] = "1"
+    return 0
+
+
+def seeds_a_generator(x):
+    generator = torch.Generator()
+    if x > 0:
+        generator.manual_seed(1)
+    return torch.rand((), generator=generator)
+
+
+def writes_to_what_max_has_chosen(x):
+    larger = max(x, y := 1 - x)
+    larger += 1
+    return y
+
+
+REFUSED = {
+    hooks_a_node: "added a hook",
+    leaves_a_cast_in_autocasts_cache: "autocast",
+    defines_two_functions: "`weighted`",
+    yields: "needs a tensor's value",
+    asks_whether_it_is_bound: "`late`",
+    carries_a_text_through_a_loop: "`text`",
+    writes_to_a_shared_array: "array",
+    sets_the_environment: "outside the process",
+    seeds_a_generator: "seed",
+    writes_to_what_max_has_chosen: "selected from",
+}
+
+
+@pytest.mark.parametrize("function", REFUSED)
+def test_an_effect_that_cannot_be_selected_is_refused(function):
+    with pytest.raises(BadInput, match=REFUSED[function]):
+        initial_state(meshcut.torch.job({"data": 1}, make, reporting(function), batch))
+
+
+class SkipsSpikes(torch.optim.SGD):
+    def step(self):
+        if self.param_groups[0]["params"][0].grad.isfinite().all():
+            super().step()
+
+
+def test_an_optimizer_may_skip_its_base_classs_step():
+    def step(model, optimizer, given):
+        return {"it": update(model, optimizer, loss_of(model, given) * given["factor"]) and model.it}
+
+    assert_as_eager(lambda: (model := make()[0], SkipsSpikes(model.parameters(), 0.05)), step)
+
+
+def test_a_draw_after_a_branch_is_not_the_branchs_own():
+    def step(model, optimizer, given):
+        first = torch.zeros(())
+        if given["factor"] > 0:
+            first = torch.rand((), generator=generator)
+        return {"is_same": first == torch.rand((), generator=generator)}
+
+    generator, job = torch.Generator(), meshcut.torch.job({"data": 1}, make, step, batch)
+    assert not any(each["is_same"] for each in translated(job, initial_state(job), 3).metrics)
+
+
+def two_heads(kind, **settings):
+    def made():
+        heads = torch.nn.ModuleList([stateful_jobs.net(), stateful_jobs.net()])
+        heads.it, heads[1].bias.data = 0, heads[1].bias.data + 0.3
+        return heads, kind(heads.parameters(), 0.05, **settings)
+
+    return made
+
+
+def mean_of_some_rows(model, given):
+    rows = (given["labels"] > 0).float() * (given["labels"][0] > 0)
+    return (model(given["x"]).square().sum(1) * rows).sum() / rows.sum()
+
+
+EXTREMES = {
+    "a hinge beside a loss": lambda model, x: loss_of(model, x) + max(0, model(x["x"]).mean()),
+    "only hinges": lambda model, x: sum(max(0.0, 1 - y) for y in model(x["x"])[:, 0]),
+    "the larger of several": lambda model, x: max([(model(x["x"][at]) - at).square().sum() for at in range(3)]),
+    "a loser that is NaN": lambda model, x: loss_of(model, x) + max(0.0, mean_of_some_rows(model, x)),
+    "a loser that overflows": lambda model, x: (y := loss_of(model, x)) + min((y * x["factor"]).exp(), 3.0),
+    "a clamp": lambda model, x: (y := loss_of(model, x)) + min(max(0.5, mean_of_some_rows(model, x)), y),
+    "a gradient's norm": lambda model, x: torch.autograd.grad(
+        loss_of(model, x) + max(0.0, mean_of_some_rows(model, x)), model.weight, create_graph=True
+    )[0].norm(),
+}
+
+
+@pytest.mark.parametrize("name", EXTREMES)
+def test_max_and_min_have_the_gradients_of_eager_pytorch(name):
+    assert_as_eager(make, lambda model, optimizer, given: update(model, optimizer, EXTREMES[name](model, given)))
+
+
+def the_worse_head(model, optimizer, given):
+    return update(model, optimizer, max(loss_of(head, given) for head in model))
+
+
+def a_penalty_on_another_head(model, optimizer, given):
+    return update(model, optimizer, loss_of(model[0], given) + max(1.0, loss_of(model[1], given)))
+
+
+@pytest.mark.parametrize("step", [the_worse_head, a_penalty_on_another_head])
+def test_a_gradient_that_may_be_none_is_used_only_where_zeros_do_the_same(step):
+    assert_as_eager(two_heads(torch.optim.SGD), step)
+    for made in (two_heads(torch.optim.AdamW), two_heads(torch.optim.SGD, weight_decay=0.1)):
+        with pytest.raises(BadInput, match=r"(?s)may leave as None.*optimizer\.step"):
+            initial_state(meshcut.torch.job({"data": 1}, made, step, batch))
+
+
+def test_a_later_backward_pass_may_make_a_gradient_certain():
+    def step(model, optimizer, given):
+        max(loss_of(head, given) for head in model).backward()
+        return update(model, optimizer, math.pi * sum(head(given["x"]).mean() for head in model))
+
+    assert_as_eager(two_heads(torch.optim.AdamW), step)
