@@ -162,7 +162,11 @@ class Program:
         """Returns the program with one leaf for the optimizer's equal scalars, as far as the `saved` leaves allow."""
         other = copy.copy(self)
         other._leaves, other._results = dict(self._leaves), dict(self._results)
-        for call, shared in shared_leaves(self._leaves, self._initial, self._of_all_shapes, saved).items():
+        renamed = shared_leaves(self._leaves, self._initial, self._of_all_shapes, saved)
+        # 0.2.0 has numbered a variable's leaf by the functions that name it.
+        numbered = {x.rpartition("~")[0]: x for x in {*saved} - {*self._leaves.values()} if "~" in x}
+        renamed |= {call: numbered[x] for call, x in self._leaves.items() if x in numbered and x not in saved}
+        for call, shared in renamed.items():
             other._results[shared] = other._results.pop(self._leaves[call])
             other._leaves[call] = shared
         return other

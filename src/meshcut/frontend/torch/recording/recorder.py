@@ -286,7 +286,8 @@ class Recorder:
         return updating_by(self.session.optimizers, ("_single_tensor_",), partial(update_by_copying, effects))
 
     def _take_step(self, batch: Any) -> Any:
-        with scheduled.as_inputs(self.schedule, self.session, self._input):
+        drawing = self._replay.random.moving_on(self.session.streams, changes.definition_of(self.session.code.step))
+        with scheduled.as_inputs(self.schedule, self.session, self._input), drawing:
             return self.session.step(batch)
 
     def _evaluate(self, function: Callable[[Any, Any], Any], batch: Any) -> Any:

@@ -124,7 +124,7 @@ class Schedule:
         self._require_plain_step()
         made = self.snapshot()
         self.exact = {name: torch.int64 for name in self.first if not name.endswith("/lr")}
-        """The dtypes of the settings that hold whole numbers, such as a count of tokens. These are not rounded."""
+        """The dtypes of the settings that are not rounded, since a step may count with them or subtract them from 1."""
         self.tested: set[str] = set()
         """The settings whose sign the step has tested, as in `if momentum != 0`."""
         self.varying = self._probe(unmade)
@@ -255,10 +255,8 @@ class Schedule:
         return [name for name in numbers if name in varying]
 
     def _note_kinds(self, settings: Settings) -> None:
-        for name in list(self.exact):
-            if not isinstance(value := settings.get(name), Real) or value % 1 != 0:
-                del self.exact[name]
-            elif not isinstance(value, Integral):
+        for name in self.exact:
+            if not isinstance(settings.get(name), Integral):
                 self.exact[name] = torch.float64
 
     def leaves(self, name: str) -> list[str]:

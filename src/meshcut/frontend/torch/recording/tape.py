@@ -12,11 +12,11 @@ import enum
 import logging
 import sys
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property
 from numbers import Real
 from types import FunctionType
-from typing import Any
+from typing import Any, NoReturn
 from unittest import mock
 
 import torch
@@ -29,9 +29,9 @@ from meshcut.frontend.torch.recording.recorded_run import RecordedRun
 from meshcut.frontend.torch.recording.schedule import PROBED_STEPS
 from meshcut.frontend.torch.recording.watch import MOST_ITEMS, Watch
 from meshcut.frontend.torch.state import changes
-from meshcut.frontend.torch.state.heap import Place, Snapshot
+from meshcut.frontend.torch.state.heap import Place, Snapshot, is_same
 from meshcut.frontend.torch.state.holders import state_of_generator
-from meshcut.frontend.torch.state.overlay import wired
+from meshcut.frontend.torch.state.overlay import ABSENT, Overlay, wired
 from meshcut.frontend.torch.state.scalars import PythonMath, as_number
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.recordings import Numbering
@@ -48,6 +48,9 @@ TELL_THE_STEP = (
     "dataclass. A step can also read a number from optimizer.param_groups, if the scheduler sets it when it is made "
     f"and changes it within {PROBED_STEPS} steps."
 )
+_TRIAL = tuple(each == "1" for each in "0100111010001101")
+"""Which reruns of a trial are on the batch in question. No other thread keeps to this pattern."""
+_KEEP_IT = "Keep it in a tensor or a number that every step assigns, or work it out in `batch`."
 
 
 class Tape:
@@ -64,7 +67,7 @@ class Tape:
         assert recorded.footprint
         self._run, self._phase, self._batches, self._recorded, self._function = run, phase, batches, recorded, function
         self._reached, self._assigned = recorded.footprint
-        self._memo = Memo()
+        self._memo, self._tried = Memo(), set[tuple[int, Any]]()
         self._repeating: Recorded | None = None
         """The latest rerun that was found to repeat the recording."""
         self._title = f"`{getattr(function, '__name__', 'evaluate')}`" if function else "The step"
@@ -90,20 +93,57 @@ class Tape:
         self._watch.restart()
         self._confirm_once(batch, label)
         if not self._watch.is_unchanged():
-            self._require_changes_unread(batch, label)
+            assignments, now = self._watch.assignments(), self._snapshot()
+            self._require_leaves_in_place(now, label)
+            self._require_changes_unread(now, batch, label)
+            self._require_no_history(assignments, batch, label)
             self._confirm_once(batch, f"the step after {label}")
 
-    def _require_changes_unread(self, batch: Any, label: str) -> None:
+    def _require_leaves_in_place(self, now: Snapshot, label: str) -> None:
+        """A rerun compares the values of the state's tensors, so their variables must still hold them."""
+        numbers = {id(place.was.tensor) for place in now.numbers.values()}
+        for name, tensor in self._phase.moment.slots.items():
+            is_there = now.tensors.get(name) is tensor if name.startswith(("params/", "buffers/")) else now.has(tensor)
+            if not is_there and id(tensor) not in numbers:
+                self._refuse(f"The step computes something else for {label} than was compiled. It replaces {name}.")
+
+    def _require_no_history(self, assignments: list[tuple[Place, Any]], batch: Any, label: str) -> None:
+        """Refuses a step that sets a variable for this batch, and leaves it alone for the first. Any step may read it.
+
+        A variable that each step sets is a note, and one that changes at other times belongs to another thread.
+        """
+        for place, old in assignments:
+            if (key := (id(place.group.owner.thing), place.key)) not in self._tried and not _is_a_packages_own(place):
+                self._tried.add(key)
+                if all(self._sets(place, old, batch if is_own else self._batches.first) == is_own for is_own in _TRIAL):
+                    self._refuse(f"The step changes `{place.path}` for {label}. A resume would lose the change.", _KEEP_IT)
+
+    def _sets(self, place: Place, old: Any, batch: Any) -> bool:
+        """Tells whether a rerun changes a variable from what it held before, or from what it holds now."""
+        holder, key = place.group.holder, place.key
+        for value in (holder.read().get(key, ABSENT), old):
+            undoing = Overlay.of([(holder, key, value)]).apply()
+            with contextlib.suppress(BadInput):
+                self.rerun(batch)
+            if not is_same(holder.read().get(key, ABSENT), value):
+                return True
+            undoing.apply()
+        return False
+
+    def _refuse(self, reason: str, remedy: str = TELL_THE_STEP, lines: Sequence[str] = ()) -> NoReturn:
+        definition = changes.definition_of(self._function or self._run.recorder.session.code.step)
+        raise Crossing("\n".join([reason, *(lines or definition), remedy]))
+
+    def _require_changes_unread(self, now: Snapshot, batch: Any, label: str) -> None:
         """Refuses the latest step if it has changed a variable that the step reads, for this batch or the first.
 
         The change alone is not enough, since it may be a note for a log, or the work of another thread.
         """
-        changed = [each for each in self._changed_variables(self._watch.has_changed()) if not _is_a_packages(each)]
+        changed = [each for each in self._changed_variables(now, self._watch.has_changed()) if not _is_a_packages(each)]
         for each in (self._batches.first, batch):
             if (reading := self._find_reading(changed, each)).path:
                 reason = f"The step changes `{reading.path}` for {label}, and reads it. A resume would lose the change."
-                remedy = "Keep it in a tensor or a number that every step assigns, or work it out in `batch`."
-                raise Crossing("\n".join([reason, *reading.lines, remedy]))
+                self._refuse(reason, _KEEP_IT, reading.lines)
 
     @cached_property
     def _watch(self) -> Watch:
@@ -118,13 +158,12 @@ class Tape:
         except BadInput as error:
             details = str(error).splitlines()
         reason = f"{self._title} computes something else for {label} than was compiled."
-        reading = self._find_reading(self._changed_variables(), batch)
+        reading = self._find_reading(self._changed_variables(self._snapshot()), batch)
         if reading.path:
             reason, details = f"{reason} It reads `{reading.path}`, which has changed.", reading.lines
         elif name := self._changed_text(batch):
             reason = f'{reason} It has another "{name}" than {self._batches.name}({self._batches.number}).'
-        definition = changes.definition_of(self._function or self._run.recorder.session.code.step)
-        raise Crossing("\n".join([reason, *(details or definition), TELL_THE_STEP]))
+        self._refuse(reason, lines=details)
 
     def rerun(self, batch: Any) -> Recorded:
         """Returns what the code computes now. A step's variables go on as in the eager loop, and no others do."""
@@ -168,9 +207,11 @@ class Tape:
                 self.rerun(batch)
         return alarm
 
-    def _changed_variables(self, counts: Callable[[Place], bool] = lambda _: True) -> list[Place]:
+    def _snapshot(self) -> Snapshot:
         with self._phase.variables.shown():
-            now = self._run.recorder.session.snapshot({"function": self._function} if self._function else {})
+            return self._run.recorder.session.snapshot({"function": self._function} if self._function else {})
+
+    def _changed_variables(self, now: Snapshot, counts: Callable[[Place], bool] = lambda _: True) -> list[Place]:
         places = []
         for old, new in (each for each in changes_between(self._reached, now) if counts(each.after)):
             if new.is_variable and len(old.group.contents) == len(new.group.contents):
@@ -245,6 +286,13 @@ def _is_a_packages(place: Place) -> bool:
     defined = thing if isinstance(thing, FunctionType) else type(thing)
     file = getattr(sys.modules.get(defined.__module__), "__file__", None)
     return bool(file and installed_path(file)) or bool(above and _is_a_packages(above))
+
+
+def _is_a_packages_own(place: Place) -> bool:
+    """Tells whether it is none of a package's settings, as a cache's entry or a private attribute, or is only shown."""
+    is_public = place.path.endswith(f".{place.key}") and not str(place.key).startswith("_")
+    is_shown = any("tqdm" in each.__module__ for each in type(place.group.owner.thing).__mro__)
+    return _is_a_packages(place) and (is_shown or not (is_public or place.path.startswith("optimizer")))
 
 
 class _MutedStream:

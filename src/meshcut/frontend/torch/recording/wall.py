@@ -41,6 +41,7 @@ from meshcut.frontend.torch.state.settings import keeping_settings
 from meshcut.frontend.torch.symbolic.refusals import Crossing
 from meshcut.frontend.torch.symbolic.tripwires import Alarm
 from meshcut.frontend.torch.tracing.session import LEAST_DATASET
+from meshcut.system.stop_signals import deferring_ctrl_c
 
 T = TypeVar("T")
 _PROBED_BATCHES = 3
@@ -79,7 +80,7 @@ class Wall:
         """The recordings of a job that `is_pure` are confirmed only for its first batches."""
         self.is_pure = is_pure
         self.recorded_run, self._schedule = recorded_run, recorded_run.recorder.schedule
-        self._lock, self._refusal = threading.RLock(), ""
+        self._lock, self._is_in_turn, self._refusal = threading.RLock(), False, ""
         self._with_flags = {tuple[str, ...](): recorded_run}
         self._of_step = _Fence("the step or an evaluation", Alarm(hears_all_threads=True, tells_shapes=True))
         self._of_batch = _Fence("`batch`", Alarm())
@@ -113,16 +114,26 @@ class Wall:
         return tapes
 
     @contextlib.contextmanager
+    def _turn(self) -> Iterator[None]:
+        """Returns a context that keeps out other threads, and Ctrl-C, which could leave the variables half swapped."""
+        with self._lock, contextlib.nullcontext() if (is_inner := self._is_in_turn) else deferring_ctrl_c():
+            try:
+                self._is_in_turn = True
+                yield
+            finally:
+                self._is_in_turn = is_inner
+
+    @contextlib.contextmanager
     def as_recorded(self) -> Iterator[None]:
         """Returns a context in which the user's variables are as `make` and the step have left them."""
-        with self._lock, self.stand_ins.lifted():
+        with self._turn(), self.stand_ins.lifted():
             self.recorded_run.variables.take_in_assignments()
             with self.recorded_run.variables.shown():
                 yield
 
     def with_flags(self, flags: tuple[str, ...]) -> RecordedRun:
         """Returns the recordings for a state that has these flags of unmade.py."""
-        with self._lock:
+        with self._turn():
             if flags not in self._with_flags:
                 self._with_flags[flags] = self.recorded_run.with_flags(flags)
             return self._with_flags[flags]
@@ -204,7 +215,7 @@ class Wall:
                 reached.append(number)
                 schedule(number)
 
-        with self._lock, _unless_short():
+        with self._turn(), _unless_short():
             self.scheduled(0)
             for _, group in itertools.groupby(range(1, PROBED_STEPS), self.recorded_run.after):
                 numbers = list(group)
@@ -234,7 +245,7 @@ class Wall:
 
     def batch(self, step: int) -> dict[str, Any]:
         """Makes a training batch, with the schedule's leaves."""
-        with self._lock:
+        with self._turn():
             scheduled = self.scheduled(step)
             batch, arrays = self._make(self.recorded_run.phase_of(step).batches, step, step)
             self._latest = step, batch
@@ -269,7 +280,7 @@ class Wall:
 
         Unless it `records`, the first batch stands in for one that has other shapes.
         """
-        with self._lock:
+        with self._turn():
             if self._latest[0] != step:
                 self.batch(step)
             batch, batches = self._latest[1], self.batches_of(step, "step")
@@ -284,7 +295,7 @@ class Wall:
         """Does the same for any batch, which errors call `label`."""
         if self.is_pure and step >= _PROBED_BATCHES:
             return
-        with self._lock:
+        with self._turn():
             self.stand_ins.require_in_place()
             with self.stand_ins.lifted():
                 self._originals.require_unchanged()
@@ -306,7 +317,7 @@ class Wall:
         """Returns the leaves that the schedule adds to a batch. If it `moves`, the scheduler is then at that step."""
         if not (schedule := self._schedule):
             return {}
-        with self._lock:
+        with self._turn():
             if schedule.has_passed(step, moves):
                 with self.as_recorded(), self.recorded_run.after(0).variables.shown():
                     schedule.restart()
@@ -316,7 +327,7 @@ class Wall:
 
     def move_schedule(self, steps: int) -> None:
         """Lets the scheduler set the variables that it would have set in the eager loop after so many steps."""
-        with self._lock:
+        with self._turn():
             if self._schedule and self._schedule.position != steps:
                 self.scheduled(steps, moves=True)
 

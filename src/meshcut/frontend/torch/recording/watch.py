@@ -10,6 +10,7 @@ import torch
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.state.heap import Place, Snapshot, is_same
 from meshcut.frontend.torch.state.holders import COPIED_BYTES, bytes_of, hash_of_bytes
+from meshcut.frontend.torch.state.overlay import ABSENT
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.tracing.loading import MOST_CONSTANT_BYTES
 
@@ -48,12 +49,18 @@ class Watch:
         except Exception:  # Only two different objects are asked whether they are equal, and arrays cannot say.
             return False
 
-    def _changed_keys(self) -> Iterator[tuple[Any, list[Any]]]:
-        """Yields each group of places, with the keys of those that were set or deleted."""
+    def _changed_keys(self) -> Iterator[tuple[Any, dict[Any, Any]]]:
+        """Yields each group of places, with the keys of those that were set or deleted, and what they have held."""
         for group, copy in zip(self._groups, [*self._copies, *self._readings[0]], strict=True):
             now = group.holder.read() if group.holder.live is None else group.holder.live
             old, new = (dict(enumerate(each)) if isinstance(each, list | set) else each for each in (copy, now))
-            yield group, [key for key in {**old, **new} if not is_same(old.get(key, Watch), new.get(key, Watch))]
+            earlier = ((key, old.get(key, ABSENT)) for key in {**old, **new})
+            yield group, {key: was for key, was in earlier if not is_same(was, new.get(key, ABSENT))}
+
+    def assignments(self) -> list[tuple[Place, Any]]:
+        """Returns the variables that hold something else, each with what it has held."""
+        found = [(group.place(key), was) for group, keys in self._changed_keys() for key, was in keys.items()]
+        return [(x, was) for x, was in found if x.is_variable and (was is not ABSENT or x.key in x.group.holder.read())]
 
     def has_changed(self) -> Callable[[Place], bool]:
         """Returns a test for whether a place of any snapshot has changed. Where keys are positions, any item counts."""

@@ -166,6 +166,8 @@ class Snapshot:
         self._empty: dict[str, tuple[Any, _Group, str]] = {}
         """The modules' empty tables, by their paths. One joins `_by_path` only when it is seen to hold something."""
         self._members: list[_Group] = []
+        self._variables: set[tuple[int, Any]] = set()
+        """Where the `numbers` are. Several functions may name one variable."""
         self._walk = Walk(self._look_into, nearest_first=True)
         with private.without_function_modes():
             for path, root in roots.items():
@@ -245,7 +247,9 @@ class Snapshot:
             return Link(self._paths[id(value)])
         place = group.place(key)
         if isinstance(value, Number):
-            self.numbers[self._unique(place.path)] = place
+            if (variable := (id(group.holder.home(key) if group.holder.home else group), key)) not in self._variables:
+                self._variables.add(variable)
+                self.numbers[self._unique(place.path)] = place
             return Number
         return self._link(value, place.path, place)
 

@@ -86,6 +86,8 @@ class Holder:
     """Whether the places hold a function's remembered results. `write` then forgets them all."""
     live: Any = None
     """The dict or the list that has the places, if that is faster to compare than to read."""
+    home: Callable[[Any], object] | None = None
+    """Returns the namespace or the cell that a variable is in, if other holders may show that variable too."""
 
 
 def holders_of(thing: Any) -> Iterator[Holder]:
@@ -154,7 +156,7 @@ def _of_library(owner: Any) -> Holder:
                 setattr(owner, name, value)
 
     original = dict(variables := vars(owner))
-    return Holder(f"{getattr(owner, '__name__', '')}.{{key}}", read, write, live=variables)
+    return Holder(f"{getattr(owner, '__name__', '')}.{{key}}", read, write, live=variables, home=lambda _: variables)
 
 
 def is_setting(value: Any) -> bool:
@@ -177,7 +179,7 @@ def _of_function(function: types.FunctionType) -> Iterator[Holder]:
         for name, value in contents.items():
             cells[name].cell_contents = value
 
-    yield Holder("{key}", functools.partial(closure_of, function), write, is_fixed=not cells)
+    yield Holder("{key}", functools.partial(closure_of, function), write, is_fixed=not cells, home=cells.get)
     yield _mapping("{path}.{key}", vars(function), vars(function).keys() - {_MADE_BY_DYNAMO})
     yield _fixed({"code": code})
     if is_users_function(function):
@@ -400,7 +402,7 @@ def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection
                 mapping[key] = value
 
     live = mapping if type(mapping) in (dict, collections.OrderedDict, collections.defaultdict) else None
-    return Holder(label, mapping.copy if type(mapping) is dict else read, write, followed, live=live)
+    return Holder(label, mapping.copy if type(mapping) is dict else read, write, followed, live=live, home=lambda _: mapping)
 
 
 def of_globals(variables: dict[str, Any], names: list[str]) -> Holder:
@@ -411,7 +413,8 @@ def of_globals(variables: dict[str, Any], names: list[str]) -> Holder:
             variables.pop(name, None)
         variables.update(contents)
 
-    return Holder("{key}", lambda: {name: variables[name] for name in names if name in variables}, write)
+    read = lambda: {name: variables[name] for name in names if name in variables}  # noqa: E731
+    return Holder("{key}", read, write, home=lambda _: variables)
 
 
 def attributes(thing: Any, names: Collection[str]) -> Holder:

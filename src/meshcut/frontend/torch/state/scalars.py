@@ -17,7 +17,7 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.patching import replaced, replaced_at, sites_of, stand_in
 from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.symbolic import refusals
-from meshcut.frontend.torch.symbolic.callers import may_catch
+from meshcut.frontend.torch.symbolic.callers import is_called_by_model
 from meshcut.frontend.torch.symbolic.extremes import Extremes
 from meshcut.frontend.torch.symbolic.numbers import NOT_CAUGHT, Number
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of, entangle
@@ -25,8 +25,6 @@ from meshcut.project.own_code import is_users_file
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
 _MATH = "sqrt exp expm1 log log1p log2 log10 sin cos tan tanh atan erf isnan isinf isfinite".split()  # noqa: SIM905
-_ERRORS = ("ValueError",), ("OverflowError", "ArithmeticError")
-"""The names by which code can catch an error of `math`: for an operand outside its domain, and for an overflow."""
 
 
 class Setting(Number):
@@ -135,8 +133,9 @@ def _unary(name: str) -> Callable[..., Any]:
         if others or not isinstance(x, Number | TracedTensor):
             return original(x, *others)
         result = getattr(torch, name)(operand := (x.tensor if isinstance(x, Number) else x).detach().double())
-        if name.startswith(("sqrt", "log", "exp")) and may_catch(*_ERRORS[name.startswith("exp")]):
-            private.assert_in_step(result.isfinite() | ~operand.isfinite(), NOT_CAUGHT.format(f"an error of {name}"))
+        if name.startswith(("sqrt", "log", "exp")) and is_called_by_model():
+            error = f"{'OverflowError' if name.startswith('exp') else 'ValueError'} in math.{name}"
+            private.assert_in_step(result.isfinite() | ~operand.isfinite(), NOT_CAUGHT.format(error))
         return result.item()
 
     return function

@@ -123,34 +123,10 @@ def only_serves_output(frame: FrameType | None) -> bool:
     return frame is not None and frame is not inner and is_only_shown(frame)
 
 
-def may_catch(*errors: str) -> bool:
-    """Tells whether a line of the user's is calling, inside a `try` with a handler for an error of these names."""
-    frame, names = _caller(), {*errors, "Exception", "BaseException"}
-    if not frame or not is_users_file(frame.f_code.co_filename):
-        return False
-    while frame and frame.f_globals.get("__name__") != _SESSION:
-        if is_users_file(path := frame.f_code.co_filename) and frame.f_code.co_exceptiontable:
-            for body, caught in _handled("".join(linecache.getlines(path, frame.f_globals))):
-                if frame.f_lineno in body and (not caught or caught & names):
-                    return True
-        frame = frame.f_back
-    return False
-
-
-@lru_cache(64)
-def _handled(source: str) -> list[tuple[range, set[str]]]:
-    """Returns the lines under each `except` or `suppress`, with the names that it lists."""
-    found = []
-    for node in ast.walk(ast.parse(source)):
-        if isinstance(node, ast.Try):
-            lists = [each.type or ast.Pass() for each in node.handlers if not isinstance(each.body[-1], ast.Raise)]
-        elif isinstance(node, ast.With):
-            lists = [each.context_expr for each in node.items if "suppress(" in ast.unparse(each)]
-        else:
-            continue
-        body = range(node.body[0].lineno, (node.body[-1].end_lineno or 0) + 1)
-        found += [(body, {x.id for x in ast.walk(each) if isinstance(x, ast.Name)}) for each in lists]
-    return found
+def is_called_by_model() -> bool:
+    """Tells whether the user's code or a library's is calling, and not PyTorch, whose optimizers check their settings."""
+    frame = _caller()
+    return frame is not None and _is_model_frame(frame)
 
 
 def _is_pythons(frame: FrameType) -> bool:

@@ -16,7 +16,7 @@ _UFUNCS |= {"subtract": "sub", "multiply": "mul", "divide": "truediv", "floor_di
 _UFUNCS |= {"power": "pow", "absolute": "abs", "negative": "neg", "equal": "eq", "not_equal": "ne", "less": "lt"}
 _UFUNCS |= {"less_equal": "le", "greater": "gt", "greater_equal": "ge"}
 _UFUNCS |= {"bitwise_and": "and_", "bitwise_or": "or_", "bitwise_xor": "xor"}
-NOT_CAUGHT = "a compiled step cannot catch {}, so choose with torch.where"
+NOT_CAUGHT = "Python raises {}, which a compiled step cannot catch"
 
 
 class Number:
@@ -27,6 +27,8 @@ class Number:
 
     seems_negative = False
     """Whether it was made by a negation, as the exponent of `2 ** -count` is."""
+    is_numpys = False
+    """Whether it would be one of NumPy's scalars, which only warn of a division by zero."""
 
     def __init__(self, tensor: torch.Tensor, is_own: bool = False) -> None:
         """Takes a copy of the tensor, unless it `is_own`: a scalar of 64 bits that nothing else refers to."""
@@ -49,9 +51,9 @@ class Number:
         if not name or method != "__call__" or options or not all(isinstance(x, (Number, *_DTYPES)) for x in operands):
             return NotImplemented
         if hasattr(operator, name):
-            return getattr(operator, name)(*operands)
+            return getattr(operator, name)(*(_of_numpy(x.tensor) if isinstance(x, Number) else x for x in operands))
         tensors = [x.tensor if isinstance(x, Number) else torch.full((), x, dtype=_DTYPES[type(x)]) for x in operands]
-        return Number(getattr(torch, name)(*(tensors if len(tensors) > 1 else [tensors[0].double()])))
+        return _of_numpy(getattr(torch, name)(*(tensors if len(tensors) > 1 else [tensors[0].double()])), False)
 
     def clip(self, low: Any = None, high: Any = None, out: None = None) -> Any:
         """`np.clip` calls this."""
@@ -108,6 +110,12 @@ class Number:
         return Number(self.tensor.long())
 
 
+def _of_numpy(tensor: torch.Tensor, is_own: bool = True) -> Number:
+    number = Number(tensor, is_own)
+    number.is_numpys = True
+    return number
+
+
 def _kind_of_power(exponent: Any) -> type:
     """A power of integers is a float if the exponent is negative. So this guesses the sign, and the step checks it."""
     if not isinstance(exponent, Number):
@@ -121,6 +129,7 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
     function = getattr(operator, f"__{name}__")
 
     def method(*operands: Any) -> Any:
+        is_numpys = any(isinstance(x, np.generic) or (isinstance(x, Number) and x.is_numpys) for x in operands)
         operands = tuple(each.item() if isinstance(each, np.generic) else each for each in operands)
         if not all(isinstance(each, (Number, *_DTYPES)) for each in operands):
             return NotImplemented
@@ -135,9 +144,10 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
             is_small = function(*(each.double() for each in tensors)).abs() < 2.0**63
             private.assert_in_step(is_small, "a Python integer needs more than 64 bits")
         is_division = name in ("truediv", "floordiv", "mod") and isinstance(operands[not is_reflected], Number)
-        if is_division and callers.may_catch("ZeroDivisionError", "ArithmeticError"):
-            private.assert_in_step(tensors[1] != 0, NOT_CAUGHT.format("a division by zero"))
+        if is_division and not is_numpys and callers.is_called_by_model():
+            private.assert_in_step(tensors[1] != 0, NOT_CAUGHT.format("ZeroDivisionError"))
         result = Number(function(*tensors), is_own=True)
+        result.is_numpys = is_numpys
         result.seems_negative = name == "neg" or (name == "mul" and any(type(x) is int and x < 0 for x in operands))
         return result
 

@@ -5,12 +5,13 @@ gets the same dropout masks. `fork_rng` and `set_rng_state` work for the same re
 """
 
 import operator
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 import torch
 
+from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.state.seeds import Seeds
 from meshcut.frontend.torch.symbolic import tensors
@@ -82,6 +83,22 @@ class Draws:
         is_fixed = self._is_step and generator.initial_seed() not in (_SEED, self._seed)
         self._place = drawn if is_fixed or not self._is_step else None
         return number, is_fixed
+
+    @contextmanager
+    def moving_on(self, generators: Iterable[torch.Generator], definition: list[str]) -> Iterator[None]:
+        """Returns the context for a step, which is refused if the next would repeat its draws in eager PyTorch."""
+
+        def place_of(generator: torch.Generator) -> tuple[int, int]:
+            with private.without_function_modes():
+                return generator.initial_seed(), _advance(generator.clone_state())
+
+        starts = {each: place_of(each) for each in (torch.default_generator, *generators)}
+        yield
+        moved = {old for each, old in starts.items() if (new := place_of(each))[0] == old[0] and new != old}
+        if any(place in self._owners.values() for _, place in {*starts.values()} - moved):
+            reason = "The step draws from a generator, and then rewinds it, seeds it or drops the copy that has drawn."
+            remedy = "For the same numbers in each step, seed it before the draw. For new ones, let it go on."
+            raise BadInput("\n".join([reason, *definition, remedy]))
 
     def repeats_make(self, result: Any) -> bool:
         """Takes the result of any operator, and tells whether it is a draw that eager PyTorch would share with `make`.

@@ -62,7 +62,7 @@ class Replay(Interpreter):
         """`namespaces` are the globals of the user's code."""
         super().__init__(key)
         self._namespaces = [vars(torch.compiler), *namespaces]
-        self._random, self._cuda = Draws(is_step=False), CudaGenerator()
+        self.random, self._cuda = Draws(is_step=False), CudaGenerator()
         self.conditions: dict[str, list[Value]] = defaultdict(list)
         """The booleans that are false if eager PyTorch would raise an error in this step, by its line and message."""
         self.foresee: Callable[[torch.Tensor], Any] = lambda tensor: None
@@ -81,7 +81,7 @@ class Replay(Interpreter):
 
     def __enter__(self) -> Self:
         with ExitStack() as stack:
-            stack.enter_context(self._random.seeded())
+            stack.enter_context(self.random.seeded())
             stack.enter_context(self._cuda.standing_in())
             stack.enter_context(private.as_compiling())
             stack.enter_context(replaced({is_compiling: is_compiling_for_caller}, self._namespaces, False))
@@ -124,8 +124,8 @@ class Replay(Interpreter):
     def begin_step(self, key: Any, serial: int = 1) -> None:
         """Starts a step that draws from `key`, with no checks. No other step may have its `serial`."""
         self.key = values.given(key)
-        self._random = Draws(is_step=True, serial=serial, earlier=self._random)
-        self._random.seed()
+        self.random = Draws(is_step=True, serial=serial, earlier=self.random)
+        self.random.seed()
         self._cuda.reset()
         self.conditions.clear()
         self._forward_lines.clear()
@@ -133,7 +133,7 @@ class Replay(Interpreter):
 
     def seeds_of_run(self, before: Seeds) -> Seeds:
         """Returns the seeds that decide a run, if this context has run `make` and no step."""
-        return self._random.seeds_of_run(before, self._cuda.seed)
+        return self.random.seeds_of_run(before, self._cuda.seed)
 
     def bind(self, tensor: torch.Tensor, array: Any) -> torch.Tensor:
         """Gives a traced tensor the elements of a JAX array or a `Value`, cast to its dtype, and returns it."""
@@ -302,9 +302,9 @@ class Replay(Interpreter):
 
     def compute(self, op: private.Operator, args: Any, kwargs: dict[str, Any]) -> Any:
         self._locate()
-        if (settled := self._random.settled(self, op, args)) is not None:
+        if (settled := self.random.settled(self, op, args)) is not None:
             return settled
-        if "generator" in kwargs and (drawn := self._random.in_pytorch(op, args, kwargs)) is not None:
+        if "generator" in kwargs and (drawn := self.random.in_pytorch(op, args, kwargs)) is not None:
             written = kernels.written_by(op, args, kwargs)
             self.write(result := next(iter(written), tensors.empty(Geometry.of(drawn))), values.given(array_of(drawn)))
             return result
@@ -314,9 +314,9 @@ class Replay(Interpreter):
             if not (arguments := self._with_layout(op, args, kwargs)):
                 raise
             return self.compute(op, *arguments)
-        if self._random.repeats_make(result):
+        if self.random.repeats_make(result):
             raise refusals.repeats_a_draw_of_make()
-        self._random.note(op, args, result)
+        self.random.note(op, args, result)
         if op is torch.ops.aten.lift_fresh.default and not args[0].untyped_storage().resizable():
             self.contents(result).shared = args[0]
             self.memory.lend(result, args[0])
@@ -432,7 +432,7 @@ class Replay(Interpreter):
         if self.memo:
             self.memo.note_draw()
         with self._cuda.drawing():
-            number, is_fixed = self._random.next(arguments)
+            number, is_fixed = self.random.next(arguments)
         with jax.core.eval_context():
             key = values.given(jax.random.key(0)) if is_fixed or not self.key else self.key
         return self.fold_in(key, number)

@@ -72,7 +72,8 @@ class Session:
         """The user's functions that a library has called, though nothing else here leads to them (callbacks.py)."""
         self.registries: dict[str, Any] = {}
         """What the recorded code keeps in installed packages (registries.py)."""
-        self._streams: dict[torch.Generator, int] = {}
+        self.streams: dict[torch.Generator, int] = {}
+        """A number for each of the user's own generators that lives from step to step."""
         self._states: dict[int, dict[bytes, int]] = {}
         found = leaves_of(self.optimizer).values()
         self.optimizers = [each for each in found if isinstance(each, torch.optim.Optimizer)]
@@ -81,11 +82,11 @@ class Session:
         """Readies the user's own generators for a step. Two that had the same state still draw the same."""
         for generator in generators:
             if generator is not torch.default_generator:
-                if generator not in self._streams:
+                if generator not in self.streams:
                     alike = self._states.setdefault(seed := generator.initial_seed(), {})
                     place = alike.setdefault(state_of_generator(generator), len(alike))
-                    self._streams[generator] = hash((seed, place) if place else (seed,))
-                random_draws.restart(generator, self._streams[generator])
+                    self.streams[generator] = hash((seed, place) if place else (seed,))
+                random_draws.restart(generator, self.streams[generator])
 
     def step(self, batch: Any) -> Any:
         """Takes a step, and returns its metrics."""
