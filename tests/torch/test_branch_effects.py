@@ -90,10 +90,10 @@ def carries_a_variable_through_a_loop(x):
 
 
 def is_read_through_locals(x):
-    if x > 0:
+    if x > 0:  # noqa: SIM108
         spike = 1.0
     else:
-        spike = 0.0  # noqa: F841
+        spike = 0.0
     return locals()["spike"]
 
 
@@ -230,7 +230,7 @@ def yields(x):
 
 def asks_whether_it_is_bound(x):
     if x > 0:
-        late = 1.0  # noqa: F841
+        late = 1.0
     return "late" in locals()
 
 
@@ -269,7 +269,15 @@ def writes_to_what_max_has_chosen(x):
     return y
 
 
+def writes_to_a_choice_of_a_choice(x):
+    first = (y := x + 1) if x > 0 else x + 2
+    second = first if x > -1 else x + 3
+    second += 1
+    return y
+
+
 REFUSED = {
+    writes_to_a_choice_of_a_choice: "selected from",
     hooks_a_node: "added a hook",
     leaves_a_cast_in_autocasts_cache: "autocast",
     defines_two_functions: "`weighted`",
@@ -311,6 +319,20 @@ def test_a_draw_after_a_branch_is_not_the_branchs_own():
 
     generator, job = torch.Generator(), meshcut.torch.job({"data": 1}, make, step, batch)
     assert not any(each["is_same"] for each in translated(job, initial_state(job), 3).metrics)
+
+
+def test_a_kept_tensor_that_was_chosen_may_be_written_to():
+    def step(model, optimizer, given):
+        model.best = max(model.best, given["x"][0].sum())
+        model.best *= 0.9
+        return {"best": model.best}
+
+    def made():
+        model, optimizer = make()
+        model.best = torch.zeros(())
+        return model, optimizer
+
+    assert_as_eager(made, step)
 
 
 def two_heads(kind, **settings):

@@ -22,6 +22,7 @@ from meshcut.data.sources import recording_sources  # noqa: E402
 from meshcut.frontend.torch.state.objects_in_c import state_in_c  # noqa: E402
 from meshcut.job.hashes import Chain, DataRecord, add, find_change, totals_of  # noqa: E402
 from meshcut.job.hashing import has_old_corpus, identify  # noqa: E402
+from meshcut.job.saved_leaves import going_on_from  # noqa: E402
 from tests.torch import hidden_state_jobs, sharing_jobs, skipping_jobs, stateful_jobs  # noqa: E402
 from tests.torch.eager_loop import eager, initial_state, translated  # noqa: E402
 from tests.torch.stateful_jobs import MATCHING, REFUSED, batch  # noqa: E402
@@ -242,6 +243,58 @@ def test_a_datasets_text_is_there_but_cannot_be_used():
     assert not translated(job := using(lambda kind: kind is None), initial_state(job), 2).metrics[1]["it"]
     with pytest.raises(BadInput, match=r'(?s)"kind".*test_python_state.py:\d+'):
         initial_state(using(lambda kind: kind == ["smooth"] * 8))
+
+
+@pytest.mark.parametrize(
+    "compute, is_raised",
+    [
+        (lambda x: min(1.0, 2 / x), True),
+        (lambda x: math.log(x), True),
+        (lambda x: 1 / x if x else 0.0, False),
+        (lambda x: min(1.0, 2 / (np.sqrt(x) * 3)), False),
+        (lambda x: min(1.0, np.float64(2) / x), False),
+    ],
+)
+def test_an_error_of_pythons_arithmetic_ends_the_run(compute, is_raised):
+    job = built(step=lambda model, optimizer, x: {"it": compute(x.item())}, batch=lambda n: torch.tensor(1.0 - n))
+    for steps in (1, 2):
+        state = translated(job, initial_state(job), steps).tensors
+        assert any(np.isnan(leaf) for name, leaf in state.items() if "raises" in name) == (is_raised and steps == 2)
+
+
+def test_a_scheduled_decay_near_one_keeps_its_digits():
+    class Decay:
+        def __init__(self, optimizer):
+            self.group = optimizer.param_groups[0]
+            self.group["decay"] = 1 - 1e-5
+
+        def step(self):
+            self.group["decay"] = 1 - (1 - self.group["decay"]) * 0.7
+
+    step = lambda model, optimizer, x: {"share": 1 - optimizer.param_groups[0]["decay"]}
+    assert_as_eager(lambda: stateful_jobs.job(step=step, schedule=Decay))
+
+
+COUNTING = {
+    "global": "count = 0\ndef decay(): return 0.9 ** count\ndef advance():\n global count\n count += 1",
+    "nonlocal": "def both():\n count = 0\n def advance():\n  nonlocal count\n  count += 1\n"
+    " return advance, lambda: 0.9 ** count\nadvance, decay = both()",
+}
+
+
+def counting(kind, folder):
+    (file := folder / "counting.py").write_text(COUNTING[kind] + "\ndef factor(): return advance() or decay()")
+    exec(compile(file.read_text(), str(file), "exec"), names := {})
+    return stateful_jobs.job(factor=names["factor"])
+
+
+@pytest.mark.parametrize("kind", COUNTING)
+def test_a_counter_that_two_functions_name_is_one_leaf(kind, tmp_path):
+    assert_as_eager(lambda: counting(kind, tmp_path))
+    saved = set(initial_state(job := built(**counting(kind, tmp_path))))
+    assert {name for name in saved if name.startswith("kept/")} == {"kept/count"}
+    with going_on_from(numbered := {name.replace("count", "count~1") for name in saved}):  # As 0.2.0 has named it.
+        assert set(initial_state(job)) == numbered
 
 
 @pytest.mark.parametrize("compute", [lambda x: 1 / x, lambda x: math.log(x)], ids=["division", "log"])

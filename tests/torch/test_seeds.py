@@ -154,3 +154,30 @@ def test_a_step_that_would_draw_the_numbers_of_make_again_is_refused(seeded):
         initial_state(drawing(5, 9))
     initial_state(drawing(6, 9))
     initial_state(drawing(5, 4))
+
+
+def rewound(generator):
+    state, drawn = generator.get_state(), torch.randn(4, generator=generator)
+    generator.set_state(state)
+    return drawn
+
+
+def seeded_afterwards(generator):
+    drawn = torch.randn(4, generator=generator)
+    generator.manual_seed(1)
+    return drawn
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+@pytest.mark.parametrize("draw", [rewound, seeded_afterwards, lambda x: torch.randn(4, generator=x.clone_state())])
+def test_a_step_whose_draws_the_next_would_repeat_is_refused(draw, is_own):
+    generator = torch.Generator()
+    step = lambda *_: {"noise": draw(generator if is_own else torch.default_generator)}
+    with pytest.raises(meshcut.BadInput, match=r"(?s)then rewinds it.*test_seeds.py:\d+"):
+        initial_state(job(step=step))
+
+
+def test_a_step_may_draw_the_same_numbers_twice_and_leave_an_equal_generator_idle():
+    one, other = (torch.Generator().manual_seed(3) for _ in range(2))
+    step = lambda *_: {"same": other and (rewound(one) == torch.randn(4, generator=one)).all()}
+    assert translated(it := job(step=step), initial_state(it), 2).metrics[1]["same"]

@@ -1,11 +1,13 @@
 """Whatever changes a step's arithmetic stops the run at that very step, and whatever does not is allowed."""
 
 import collections
+import copy
 import ctypes
 import functools
 import gc
 import logging
 import os
+import signal
 import sys
 import threading
 from types import SimpleNamespace
@@ -123,10 +125,7 @@ def with_sources(step):
     return built(step=step, batch=lambda n: {"x": batch(n), "source": {10: "code", LATE: "maths"}.get(n, "web")})
 
 
-UNSEEN_READER = pytest.mark.xfail(strict=True, reason="The flag is read only for a text that has not come yet.")
-
-
-@pytest.mark.parametrize("reader", ["web", "code", pytest.param("maths", marks=UNSEEN_READER)])
+@pytest.mark.parametrize("reader", ["web", "code", "maths"])
 def test_a_step_that_sets_a_flag_from_a_text_is_refused_before_a_resume_can_forget_it(reader):
     def step(model, optimizer, given):
         metrics = stateful_jobs.step(model, optimizer, given["x"], 1 + (given["source"] == reader and seen.code == 1))
@@ -136,6 +135,85 @@ def test_a_step_that_sets_a_flag_from_a_text_is_refused_before_a_resume_can_forg
 
     seen = SimpleNamespace(code=False)
     assert first_refused(with_sources(step)) == 10
+
+
+@pytest.mark.parametrize("holder", ["model", "config", "group"])
+def test_a_flag_is_refused_although_only_its_presence_is_read_or_a_library_holds_it(holder):
+    def step(model, optimizer, given):
+        held = {"model": vars(model), "config": vars(config), "group": optimizer.param_groups[0]}[holder]
+        metrics = stateful_jobs.step(model, optimizer, given["x"], 1 + (given["source"] == "maths" and "code" in held))
+        if given["source"] == "code":
+            held["code"] = True
+        return metrics
+
+    config = pytest.importorskip("transformers").GPT2Config()
+    assert first_refused(with_sources(step)) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each step sets the flag, so it passes for a note.")
+def test_a_flag_about_the_last_batch_is_refused_before_a_resume_can_forget_it():
+    def step(model, optimizer, given):
+        metrics = stateful_jobs.step(model, optimizer, given["x"], 1 + (given["source"] == "maths" and last.was_code))
+        last.was_code = given["source"] == "code"
+        return metrics
+
+    last = SimpleNamespace(was_code=False)
+    assert first_refused(with_sources(step)) == 10
+
+
+REPLACEMENTS = {
+    "module": lambda model: setattr(model, "copy", copy.deepcopy(model.copy)),
+    "buffer": lambda model: setattr(model, "spare", model.bias.detach().clone()),
+}
+
+
+@pytest.mark.parametrize("name", REPLACEMENTS)
+def test_a_late_step_that_replaces_what_no_step_reads_is_refused(name):
+    def make():
+        model, optimizer = stateful_jobs.make()
+        model.copy = stateful_jobs.net().requires_grad_(False)
+        model.register_buffer("spare", torch.zeros(2))
+        return model, optimizer
+
+    def step(model, optimizer, x, is_late):
+        if is_late:
+            REPLACEMENTS[name](model)
+        return stateful_jobs.step(model, optimizer, x)
+
+    assert first_refused(with_a_late_flag(step, make=make)) == LATE
+
+
+def test_another_thread_may_change_a_variable_during_a_step(tmp_path):
+    def step(model, optimizer, given):
+        if given["source"] == "code" and seek(file, 1, os.SEEK_CUR) == 1:
+            (thread := threading.Thread(target=setattr, args=(status, "text", "busy"))).start()
+            thread.join()
+        return stateful_jobs.step(model, optimizer, given["x"])
+
+    file, status = os.open(tmp_path / "calls", os.O_CREAT | os.O_RDWR), SimpleNamespace(text="idle")
+    seek = LIBC.lseek
+    assert first_refused(with_sources(step)) is None and status.text == "busy"
+    os.close(file)
+
+
+def test_ctrl_c_waits_for_the_end_of_a_check(tmp_path):
+    def step(model, optimizer, x, is_late):
+        metrics = stateful_jobs.step(model, optimizer, x)
+        if is_late:
+            signal.raise_signal(signal.SIGINT)
+            os.write(file, b"went on")
+        return metrics
+
+    file, job = os.open(tmp_path / "progress", os.O_CREAT | os.O_RDWR), with_a_late_flag(step)
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            first_refused(job)
+    finally:
+        signal.signal(signal.SIGINT, earlier)
+    assert os.pread(file, 99, 0) == b"went on"
+    os.close(file)
+    job.frontend.confirm_step(LATE + 1)
 
 
 def test_a_step_may_show_a_text_on_a_progress_bar():

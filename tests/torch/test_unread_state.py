@@ -74,3 +74,9 @@ def test_gradients_that_only_pile_up_are_saved():
 
     job = meshcut.torch.job({"data": 1}, make, step, stateful_jobs.batch)
     np.testing.assert_allclose(translated(job, initial_state(job), STEPS).tensors["grads/bias"], 8 * STEPS)
+
+
+def test_what_each_step_makes_anew_is_left_out_and_named(caplog):
+    job, _ = job_and_step(lambda it, new: it.update(a=new * 2))
+    assert not [name for name in initial_state(job) if name.startswith("kept/")]
+    assert "Each step sets model.it[a] anew" in caplog.text

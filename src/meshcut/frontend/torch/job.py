@@ -1,6 +1,8 @@
 """Defines `meshcut.torch.job`, which makes an ordinary Meshcut job of a PyTorch model, step and optimizer."""
 
 import inspect
+import logging
+import textwrap
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
@@ -38,7 +40,10 @@ from meshcut.job.saved_leaves import STEPS, is_after_first_step, saved_leaves
 from meshcut.job.user_code import user_code
 from meshcut.system.garbage import without_garbage_collection
 
+logger = logging.getLogger(__name__)
+
 T = TypeVar("T")
+_LEFT_OUT = "Each step sets %s anew, and nothing reads that, so it is neither computed nor saved. A buffer would be."
 
 
 def job(
@@ -216,7 +221,9 @@ class _Translation:
             with jax.core.eval_context(), without_garbage_collection(), placing.for_shapes():
                 if not self._programs:
                     self.wall.probe(self.shapes[0])
-                self._programs[number, flags] = Program(self.wall.with_flags(flags), number)
+                self._programs[number, flags] = program = Program(self.wall.with_flags(flags), number)
+                if len(self._programs) == 1 and program.left_out:
+                    logger.warning(_LEFT_OUT, textwrap.shorten(", ".join(program.left_out), 300))
         return self._programs[number, flags]
 
     def _flags(self, saved: frozenset[str]) -> tuple[str, ...]:

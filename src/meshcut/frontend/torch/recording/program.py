@@ -89,8 +89,12 @@ class Program:
 
         reported = {name for each in self._of_all_shapes for name in each} - set(self._leaves.values())
         keep(kept | reported, [value for each in evaluated for value in each.values])
-        kept |= (lasting := self._building_on_themselves(set(self._leaves.values()) - kept, reached))
+        unread = set(self._leaves.values()) - kept - {STATE_OF_PYTHON}
+        unread = {x for x in unread for value in self._next_values([x]) if self._leaves.get(value.call) != x}
+        kept |= (lasting := self._building_on_themselves(unread, reached))
         keep(lasting)
+        self.left_out = sorted(x.removeprefix("kept/") for x in unread - kept if x.startswith("kept/"))
+        """The variables that each step sets, and that are no part of the state."""
         self._dropped = dropped = set(self._leaves.values()) - kept
         self._leaves = {call: name for call, name in self._leaves.items() if name in kept}
         self._results = {name: value for name, value in results.items() if name not in dropped}
@@ -106,8 +110,7 @@ class Program:
 
         They are what is left once those have been peeled off whose next value needs none of the others.
         """
-        changed = {x for x in unread for value in self._next_values([x]) if self._leaves.get(value.call) != x}
-        left, calls = changed - {STATE_OF_PYTHON}, calls_behind(self._next_values(changed), reached.__contains__)
+        left, calls = set(unread), calls_behind(self._next_values(unread), reached.__contains__)
         while True:
             needing = set[Call]()
             for call in calls:
@@ -116,11 +119,6 @@ class Program:
             if not (peeled := {x for x in left if needing.isdisjoint(y.call for y in self._next_values([x]))}):
                 return left
             left -= peeled
-
-    @property
-    def left_out(self) -> list[str]:
-        """The variables that hold a tensor or a changing number after a step, and are no part of the state."""
-        return sorted(x.removeprefix("kept/") for x in self._dropped - {STATE_OF_PYTHON} if x.startswith("kept/"))
 
     def reshaped(self, run: RecordedRun, number: int, function: str, saved: Collection[str]) -> "Program":
         """Returns what `sharing_counters` does, with one function from recordings for other shapes of its batch."""

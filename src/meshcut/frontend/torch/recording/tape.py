@@ -116,7 +116,9 @@ class Tape:
             if (key := (id(place.group.owner.thing), place.key)) not in self._tried and not _is_a_packages_own(place):
                 self._tried.add(key)
                 if all(self._sets(place, old, batch if is_own else self._batches.first) == is_own for is_own in _TRIAL):
-                    self._refuse(f"The step changes `{place.path}` for {label}. A resume would lose the change.", _KEEP_IT)
+                    self._refuse(
+                        f"The step changes `{place.path}` for {label}. A resume would lose the change.", _KEEP_IT
+                    )
 
     def _sets(self, place: Place, old: Any, batch: Any) -> bool:
         """Tells whether a rerun changes a variable from what it held before, or from what it holds now."""

@@ -402,7 +402,9 @@ def _mapping(label: str, mapping: MutableMapping[Any, Any], followed: Collection
                 mapping[key] = value
 
     live = mapping if type(mapping) in (dict, collections.OrderedDict, collections.defaultdict) else None
-    return Holder(label, mapping.copy if type(mapping) is dict else read, write, followed, live=live, home=lambda _: mapping)
+    return Holder(
+        label, mapping.copy if type(mapping) is dict else read, write, followed, live=live, home=lambda _: mapping
+    )
 
 
 def of_globals(variables: dict[str, Any], names: list[str]) -> Holder:

@@ -230,11 +230,13 @@ class _TensorState(NamedTuple):
     """Another tensor on its storage, since assigning to `data` gives it a new one."""
     contents: tensors.Contents | None
     form: tuple[Any, ...]
+    marks: dict[str, Any]
 
     @staticmethod
     def of(tensor: torch.Tensor) -> "_TensorState":
         with private.without_function_modes():
-            return _TensorState(tensor, tensor.data, tensors.contents_of(tensor), _form(tensor))
+            marks = tensors.marks_of(tensor.untyped_storage())
+            return _TensorState(tensor, tensor.data, tensors.contents_of(tensor), _form(tensor), marks)
 
     def restore(self) -> None:
         with private.without_function_modes():
@@ -250,6 +252,7 @@ class _TensorState(NamedTuple):
         if self.has_moved():
             self.tensor.data = self.data
         tensors.attach(self.tensor, self.contents)
+        tensors.put_marks(self.tensor.untyped_storage(), self.marks)
 
 
 def _form(tensor: torch.Tensor) -> tuple[Any, ...]:

@@ -124,7 +124,7 @@ def only_serves_output(frame: FrameType | None) -> bool:
 
 
 def is_called_by_model() -> bool:
-    """Tells whether the user's code or a library's is calling, and not PyTorch, whose optimizers check their settings."""
+    """Tells whether the user's code or a library's is calling, and not PyTorch's own."""
     frame = _caller()
     return frame is not None and _is_model_frame(frame)
 

@@ -17,6 +17,8 @@ from meshcut.frontend.torch.symbolic.refusals import Crossing, Untraceable, line
 from meshcut.frontend.torch.symbolic.values import Value, next_serial
 from meshcut.frontend.torch.symbolic.views import Geometry
 
+_MARKS = ("refusal", "twins")
+
 
 class TracedTensor(torch.Tensor):
     """A tensor with a shape, strides, a dtype and a storage, but no elements. Only a `Replay` can operate on it."""
@@ -135,17 +137,33 @@ def forbid(storage: torch.UntypedStorage, refusal: Untraceable) -> None:
 
 def entangle(one: torch.Tensor, other: torch.Tensor, refusal: Untraceable) -> None:
     """Notes that two tensors may be one in eager PyTorch. Once either is written, the other may not be used."""
-    for ours, theirs in ((one, other), (other, one)) if isinstance(other, TracedTensor) else ():
-        notes = vars(ours.untyped_storage())
-        alive = [each for each in notes.get("twins", ()) if each[0]() is not None]
-        notes["twins"] = [*alive, (weakref.ref(theirs.untyped_storage()), refusal)]
+    if isinstance(other, TracedTensor):
+        for theirs in {other.untyped_storage(), *twins_of(other)} - {ours := one.untyped_storage()}:
+            for storage, twin in ((ours, theirs), (theirs, ours)):
+                vars(storage).setdefault("twins", weakref.WeakKeyDictionary())[twin] = refusal
+
+
+def twins_of(tensor: torch.Tensor) -> dict[torch.UntypedStorage, Untraceable]:
+    """Returns the storages that are entangled with a tensor's."""
+    return dict(vars(tensor.untyped_storage()).get("twins", ()))
 
 
 def note_written(tensor: torch.Tensor) -> None:
     """Forbids the tensors that are entangled with one."""
-    for twin, refusal in vars(tensor.untyped_storage()).pop("twins", ()):
-        if (storage := twin()) is not None:
-            forbid(storage, refusal)
+    for storage, refusal in vars(tensor.untyped_storage()).pop("twins", {}).items():
+        forbid(storage, refusal)
+
+
+def marks_of(storage: torch.UntypedStorage) -> dict[str, Any]:
+    """Returns what `forbid` and `entangle` have noted of a storage."""
+    return {name: x.copy() if name == "twins" else x for name, x in vars(storage).items() if name in _MARKS}
+
+
+def put_marks(storage: torch.UntypedStorage, marks: dict[str, Any]) -> None:
+    """Makes those what they were."""
+    for name in _MARKS:
+        vars(storage).pop(name, None)
+    vars(storage).update({name: x.copy() if name == "twins" else x for name, x in marks.items()})
 
 
 def empty(geometry: Geometry) -> TracedTensor:

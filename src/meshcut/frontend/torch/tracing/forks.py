@@ -66,6 +66,7 @@ class _Left(NamedTuple):
     """For each older storage that it has written to, a tensor with all of its elements and a copy of the result."""
     moves: dict[int, tuple[torch.Tensor, torch.Tensor]]
     """Each tensor whose `data` it has replaced, with the new one."""
+    forbidden: dict[torch.UntypedStorage, refusals.Untraceable]
 
 
 class _Writes:
@@ -75,10 +76,16 @@ class _Writes:
         self._before: dict[int, tensors.Contents | None] = {}
         self._through: dict[int, torch.Tensor] = {}
         self._values, self._casts = set[Value](), set[torch.dtype]()
+        self._marks: dict[torch.UntypedStorage, dict[str, Any]] = {}
+        self.forbidden: dict[torch.UntypedStorage, refusals.Untraceable] = {}
+        """The storages that eager PyTorch may write to with these. The other branch can still use them."""
 
     def note(self, tensor: torch.Tensor, contents: tensors.Contents | None) -> None:
         if contents is None or contents is (old := tensors.contents_of(tensor)):
             return
+        self.forbidden |= (twins := tensors.twins_of(tensor))
+        for storage in (tensor.untyped_storage(), *twins) if twins else ():
+            self._marks.setdefault(storage, tensors.marks_of(storage))
         if self._before.setdefault(storage_id(tensor), old):
             self._through[id(tensor)] = tensor
             self._values.add(contents.value)
@@ -90,6 +97,8 @@ class _Writes:
         if torch.is_autocast_enabled("cpu") and torch.get_autocast_dtype("cpu") in self._casts:
             raise Differs("one of them changes a tensor and casts it, and the autocast around them may keep the cast.")
         found = {}
+        for storage, marks in self._marks.items():
+            tensors.put_marks(storage, marks)
         for tensor in self._through.values():
             if private.base_of(tensor).grad_fn:
                 raise Differs("one of them writes to a tensor that needs a gradient. Use torch.cond.")
@@ -174,7 +183,7 @@ class Fork:
         if self._present_seeds() != self._seeds or self._states.has_other_forms():
             raise Differs("one of them sets a seed, reshapes a tensor in place, or changes which tensors are trained.")
         moves = {id(tensor): (tensor, data) for tensor, data in self._states.undo_moves()}
-        left = _Left(of_frame(self._frame).read(), {}, self._writes.undone(), moves)
+        left = _Left(of_frame(self._frame).read(), {}, self._writes.undone(), moves, self._writes.forbidden)
         changed = []
         with private.without_function_modes():
             for group in self._snapshot.groups():
@@ -200,7 +209,9 @@ class Fork:
         with torch.no_grad():
             pairs = [[each.elements.get(key, (old, old))[1] for each in both] for key, old in written.items()]
             for tensor, new in zip(written.values(), [torch.where(self._holds, x, y) for x, y in pairs], strict=True):
+                twins = vars(tensor.untyped_storage()).pop("twins", None)  # The branches' own writes decide on those.
                 tensor.copy_(new)
+                vars(tensor.untyped_storage()).update({"twins": twins} if twins else {})
         for key, (tensor, _) in (first.moves | second.moves).items():
             tensor.data = self._selected("data", *(each.moves.get(key, (tensor, tensor.data))[1] for each in both))
         for key, (place, _) in (second.places | first.places).items():
@@ -209,7 +220,10 @@ class Fork:
         names = sorted(first.variables | second.variables, key=self._private.__contains__)
         variables = {x: self._in_variable(x, *(each.variables.get(x, ABSENT) for each in both)) for x in names}
         of_frame(self._frame).write(variables)  # type: ignore[misc]
-        return self._selected(rewriting.RESULT, one, other)
+        result = self._selected(rewriting.RESULT, one, other)
+        for storage, refusal in (first.forbidden | second.forbidden).items():
+            tensors.forbid(storage, refusal)
+        return result
 
     def _in_variable(self, name: str, one: Any, other: Any) -> Any:
         """Where only one branch binds a variable, eager PyTorch can read it only after that one."""
@@ -278,11 +292,7 @@ class Fork:
             raise Differs(f"they leave `{name}` with different shapes or dtypes.")
         one, other = (x if isinstance(x, torch.Tensor) else _tensor_of(x).to(like.dtype) for x in (one, other))
         result = torch.where(self._holds, one, other)
-        storages = set(map(storage_id, given))
-        sharing = [
-            z for *pair, z in self._results.values() for x in pair if torch.is_tensor(x) and storage_id(x) in storages
-        ]
-        for each in (*given, *sharing):
+        for each in given:
             tensors.entangle(result, each, refusals.selected_and_written())
         return result
 
