@@ -166,6 +166,12 @@ def hooks_a_tensor_of_its_own(x):
     return result
 
 
+def chooses_inside_a_generator(x):
+    scales = [2.0, 3.0]
+    chosen = (scales[at] if x > at - 1 else 0.0 for at in range(2))
+    return sum(chosen)
+
+
 def casts_under_an_autocast(x):
     weight, y = torch.ones(1, 1, requires_grad=True), 0.0
     with torch.autocast("cpu"):
@@ -178,7 +184,7 @@ SELECTED = [writes_to_from_numpy, reaches_its_callers_leaf, runs_a_hook_by_grad,
 SELECTED += [writes_through_another_dtype, assigns_to_a_mangled_name, carries_a_variable_through_a_loop, imports]
 SELECTED += [is_read_through_locals, captures, assigns_in_a_test, assigns_in_an_inner_function, binds_in_one_branch]
 SELECTED += [defines_a_function_of_its_own, leaves_different_temporaries, hooks_a_tensor_of_its_own]
-SELECTED += [casts_under_an_autocast]
+SELECTED += [chooses_inside_a_generator, casts_under_an_autocast]
 
 
 def reporting(function):

@@ -109,3 +109,13 @@ def test_the_program_does_not_grow_with_the_sequence():
 
     assert program(4) == program(400)
     assert program(4).count("scan") == 8
+
+
+def test_a_projection_that_one_time_step_does_not_need_has_no_gradient():
+    def gradients(x):
+        layer = nn.LSTM(6, 5, proj_size=3)
+        layer(x)[1][1].sum().backward()
+        assert layer.weight_hr_l0.grad is None
+        return layer.weight_ih_l0.grad
+
+    replayed(gradients, draw(1, 2, 6))

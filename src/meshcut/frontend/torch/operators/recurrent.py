@@ -35,6 +35,8 @@ def recurrent(function: Callable[..., Any], kind: str, *args: Any) -> Any:
     if not isinstance(args[3], bool) or private.is_transforming() or not args[0].numel():
         return function(*args)  # The first is a `PackedSequence`.
     x, first, weights, _, layers, dropout, is_training, is_bidirectional, batch_first = args
+    if x.size(int(batch_first)) == 1:  # This needs no loop, and a projection may then have no gradient.
+        return function(*args)
     x, first, weights = _autocast(kind, x, list(first) if kind == "lstm" else [first], weights)
     dtypes = {each.dtype for each in (x, *weights, *([] if torch.is_autocast_enabled("cpu") else first))}
     if len(dtypes) > 1 or not x.is_floating_point():

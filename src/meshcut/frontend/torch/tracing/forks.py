@@ -5,7 +5,6 @@ starts from what the first has found. Numbers, tensors and the elements of tenso
 differ in anything else, the `if` is refused.
 """
 
-import builtins
 import contextlib
 import copy
 import math
@@ -15,7 +14,7 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from functools import cache
 from numbers import Real
-from types import CellType, FrameType, FunctionType
+from types import CellType, FrameType, FunctionType, GeneratorType
 from typing import Any, NamedTuple, NoReturn
 from unittest import mock
 
@@ -26,7 +25,7 @@ from torch.utils.hooks import RemovableHandle
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.state.heap import Place, Snapshot, is_same, is_unchanged
-from meshcut.frontend.torch.state.holders import is_patch, of_globals
+from meshcut.frontend.torch.state.holders import Holder, is_patch, of_globals
 from meshcut.frontend.torch.state.overlay import ABSENT, Overlay, TensorStates
 from meshcut.frontend.torch.state.scalars import as_number
 from meshcut.frontend.torch.state.settings import SETTINGS
@@ -39,11 +38,12 @@ from meshcut.frontend.torch.symbolic.values import Value
 from meshcut.frontend.torch.symbolic.views import Geometry
 from meshcut.frontend.torch.tracing.loss_scaling import starts_at_zero
 from meshcut.frontend.torch.tracing.replay import Replay
-from meshcut.frontend.torch.tracing.session import NOTICED, Session, generators, storage_id
+from meshcut.frontend.torch.tracing.session import LEAST_DATASET, NOTICED, Session, generators, storage_id
 from meshcut.support.contexts import setting
 from meshcut.support.objects import names_in
 
 _SCALARS = (Number, Real, np.bool_)
+_PLAIN = (type(None), bool, int, float, str, Number, tuple, list, dict, Holder)
 _OF_NUMBERS = {"abs", "bool", "float", "int", "max", "min", "round"}
 _SEEING_UNBOUND = {"locals", "vars", "dir", "eval", "exec", "f_locals", "NameError", "UnboundLocalError"}
 _OF_THE_SYSTEM = "exec fork kill link mkdir posix_spawn putenv remove rename rmdir symlink system truncate unsetenv"
@@ -140,22 +140,30 @@ class Fork:
         self._private, self.site = private, (frame.f_code.co_filename, frame.f_lineno)
         self._results: dict[tuple[int, int], tuple[Any, Any, Any]] = {}
         self._variables = of_frame(frame).read()
-        self._snapshot = Snapshot(self._roots(operands) | SETTINGS)
+        self._snapshot = (operands is not None and self._of_operands(operands)) or self._of_everything()
         self._states, self._generators = TensorStates(self._snapshot), self._snapshot.instances(torch.Generator)
         self._seeds = self._present_seeds()
         self._begin(holds)
 
-    def _roots(self, operands: tuple[str, ...] | None) -> dict[str, Any]:
-        """Returns all that any code could reach. Arithmetic on numbers and on leaves reaches only its operands."""
+    def _of_operands(self, operands: tuple[str, ...]) -> Snapshot | None:
+        """Returns a snapshot of some variables, if that shows all they lead to. An `if` for each weight needs this."""
         code, module = self._frame.f_code, self._frame.f_globals
         own = dict.fromkeys((*code.co_varnames, *code.co_cellvars)) | self._variables
-        found = {x: own.get(x, module.get(x, getattr(builtins, x, ABSENT))) for x in operands or ()}
-        if operands is not None and all(_is_plain(y) or (x not in own and _is_builtin(x, y)) for x, y in found.items()):
-            return {"": of_globals(module, [*operands])} | {x: own[x] for x in operands if x in own}
+        names = [x for x in operands if x not in own and (x not in _OF_NUMBERS or is_patch(module.get(x)))]
+        values = [own[x] if x in own else module.get(x, ABSENT) for x in operands if x in own or x in names]
+        if not all(map(_is_plain, values)):
+            return None
+        snapshot = Snapshot({"globals": of_globals(module, names), "variables": values} | SETTINGS)
+        return snapshot if all(map(_is_plain, snapshot.instances(object))) else None
+
+    def _of_everything(self) -> Snapshot:
+        """A rerun passes over data sets. If a branch changes one, the rerun differs from the recording."""
+        code, module = self._frame.f_code, self._frame.f_globals
         function = FunctionType(code, module, closure=tuple(CellType() for _ in code.co_freevars))
         roots = {name: copy.copy(x) if name in NOTICED else x for name, x in self._session.roots().items()}
         others = [function, of_globals(module, sorted(names_in(code))), *(each.read() for each in local_variables())]
-        return roots | generators() | {"variables": [self._variables, *others]}
+        roots |= generators() | SETTINGS | {"variables": [self._variables, *others]}
+        return Snapshot(roots, most_items=LEAST_DATASET if self._replay.memo else math.inf)
 
     def _present_seeds(self) -> list[int]:
         return [each.initial_seed() for each in (torch.default_generator, *self._generators)]
@@ -184,15 +192,13 @@ class Fork:
             raise Differs("one of them sets a seed, reshapes a tensor in place, or changes which tensors are trained.")
         moves = {id(tensor): (tensor, data) for tensor, data in self._states.undo_moves()}
         left = _Left(of_frame(self._frame).read(), {}, self._writes.undone(), moves, self._writes.forbidden)
-        changed = []
         with private.without_function_modes():
-            for group in self._snapshot.groups():
-                if not group.holder.is_fixed and not isinstance(group.owner.thing, torch.Generator):
-                    changed += [group] if (found := list(_assignments_in(group))) else []
-                    for place, value in () if group.is_in_cache else found:
-                        left.places[id(group.owner.thing), group.holder.label, _key(place.key)] = place, value
-            for group in changed:
-                group.holder.write(group.contents) if group.holder.write else None
+            changed = [(x, found) for x in self._snapshot.groups() if (found := list(_assignments_in(x)))]
+            for group, found in changed:
+                for place, value in () if group.is_in_cache else found:
+                    left.places[id(group.owner.thing), group.holder.label, _key(place.key)] = place, value
+                if group.holder.write:
+                    group.holder.write(group.contents)
         of_frame(self._frame).write(self._variables)  # type: ignore[misc]
         for handle in self._handles:  # Those that are left are kept in C++, or by a tensor that the branch has made.
             if handle.id in (hooks := handle.hooks_dict_ref() or {}):
@@ -308,24 +314,29 @@ def _key(thing: Any) -> Any:
 
 def _assignments_in(group: Any) -> Iterator[tuple[Place, Any]]:
     """Yields the places of a snapshot's group that hold something else now, with that."""
+    owner = group.owner.thing
+    if (
+        group.holder.is_fixed
+        or isinstance(owner, torch.Generator)
+        or (type(owner) is GeneratorType and owner.gi_running)
+    ):
+        return
     old, now = group.contents, group.holder.read()
     for key in () if is_unchanged(old, now) else old | now:
         was, value = old.get(key, ABSENT), now.get(key, ABSENT)
-        if not (is_same(was, value) or (group.holder.is_copy and type(was) is tuple and was == value)):
+        is_equal = is_same(was, value) or (group.holder.is_copy and type(was) is tuple and was == value)
+        if not is_equal and _key(key) != "__warningregistry__":
             place = Place(group.place(key if isinstance(key, str | int) else "...").path, group, key)
             if not group.holder.write and not group.is_in_cache:
                 raise Differs(f"one of them changes `{place.path}` for good.")
             yield place, value
 
 
-def _is_plain(value: Any) -> bool:
-    """A tensor that is no leaf leads to autograd's graph, and so to any hook."""
-    is_leaf = isinstance(value, torch.Tensor) and value.is_leaf
-    return is_leaf or isinstance(value, _SCALARS) or value is None or value is torch or value is math
-
-
-def _is_builtin(name: str, value: Any) -> bool:
-    return name in _OF_NUMBERS and not is_patch(value)
+def _is_plain(thing: Any) -> bool:
+    """Tells whether a snapshot shows all that an object leads to. Autograd's graph, for one, may lead to any hook."""
+    if issubclass(kind := type(thing), torch.Tensor):
+        return bool(thing.is_leaf)
+    return kind in _PLAIN or is_patch(thing) or thing is torch or thing is math
 
 
 _is_in_branch = ContextVar("is_in_branch", default=False)

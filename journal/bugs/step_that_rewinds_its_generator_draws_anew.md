@@ -1,0 +1,13 @@
+# A step that rewound its generator still drew new numbers
+
+**Found by** an independent test.
+
+**How it showed.** A projection that is fixed in eager PyTorch, by `set_state`, a later `manual_seed` or `clone_state`, was another in each step.
+
+**Cause.** Each step's draws get that step's key, wherever the last step has left the generator.
+
+**Fix.** A generator whose first place a step has drawn from must end the step further on in the same stream. Any other step is refused, with the advice to seed before the draw.
+
+**Test.** `test_a_step_whose_draws_the_next_would_repeat_is_refused`.
+
+**Cost.** A step whose only draws are inside `fork_rng` is refused even if `batch` would move the generator on.
