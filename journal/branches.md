@@ -47,4 +47,4 @@ Gradients are masked only where a node's condition is not that of the next. If n
 
 A leaf that is not certain may have None. Selecting each optimizer's update for it would not cover the user's own `if p.grad is not None`. So its gradient may not be read, unless a later pass makes it certain, or its optimizer is SGD with neither momentum nor decay.
 
-Still differing: a hook on the loser's graph runs with zeros, and a loss in which every hinge is zero takes a step, where eager PyTorch raises an error.
+If no leaf is reached after all, the run ends, again except under such SGD. A hook on such a leaf is refused. One further up the loser's graph cannot be seen, and runs with zeros. What it returns is masked, but what it counts is not, which is an open bug.

@@ -7,6 +7,7 @@
 **Cause.** The program dropped every `kept/` and `grads/` leaf that no loss, metric or evaluation depended on.
 
 **Fix.** Of the unread leaves, those are peeled off whose next value needs none of the others. What is left builds on itself, directly or through another leaf, or is computed from such a leaf, and is kept.
+So is a copy of another leaf, since an averaged model copies its buffers.
 Keeping every changed leaf would save a step's last activations. A warning names the variables that a step writes and that are still left out.
 
 **Test.** `tests/torch/test_unread_state.py`. `test_a_note_that_nothing_reads_adds_nothing_to_the_state` was replaced, since a note that outlasts a skipped step is now saved.

@@ -8,6 +8,8 @@
 
 **Fix.** [Each node of the backward pass gets a condition](../branches.md#max-and-min), and passes on nothing unless it holds. The use of a gradient that may be None is refused, except by plain SGD. The result may be its operand, so a write to either is refused if the other is used later.
 
-**Test.** The last three tests of `tests/torch/test_branch_effects.py`, and `test_drawn_branches.py`.
+**Still open.** A backward hook on an activation that only the loser needs still runs, so what it counts or stores can differ.
+
+**Test.** The last tests of `tests/torch/test_branch_effects.py`, and `test_drawn_branches.py`.
 
 **Cost.** A walk of autograd's graph for each backward pass after such a `max`, and a selection where the loser's graph joins the rest. Such a run resumes with `--allow-change program`.

@@ -395,3 +395,33 @@ def test_a_later_backward_pass_may_make_a_gradient_certain():
         return update(model, optimizer, math.pi * sum(head(given["x"]).mean() for head in model))
 
     assert_as_eager(two_heads(torch.optim.AdamW), step)
+
+
+def test_a_loss_whose_hinges_are_all_zero_ends_the_run():
+    def step(model, optimizer, given):
+        return update(model, optimizer, max(0.0, loss_of(model, given) * (given["factor"] > 1)))
+
+    job = meshcut.torch.job({"data": 1}, make, step, batch)
+    for steps in (1, 2):
+        state = translated(job, initial_state(job), steps).tensors
+        assert any(np.isnan(leaf) for name, leaf in state.items() if "needs no gradient" in name) == (steps == 2)
+
+
+def test_a_hook_on_a_weight_that_may_get_no_gradient_is_refused():
+    def made():
+        heads, optimizer = two_heads(torch.optim.SGD)()
+        heads[1].bias.register_hook(lambda grad: grad + 1)
+        return heads, optimizer
+
+    with pytest.raises(BadInput, match=r"(?s)may leave as None.*backward"):
+        initial_state(meshcut.torch.job({"data": 1}, made, the_worse_head, batch))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Autograd does not show the hooks of a node.")
+def test_a_hook_on_the_operand_that_loses_does_not_run():
+    def step(model, optimizer, given):
+        runs, penalty = torch.zeros(()), model(given["x"]).mean()
+        penalty.register_hook(lambda grad: grad + 0 * runs.add_(1))
+        return update(model, optimizer, loss_of(model, given) + max(0.0, penalty)) | {"runs": runs}
+
+    assert_as_eager(make, step)

@@ -43,8 +43,13 @@ def with_a_corrected_copy(it, new):
     it["b"] = it["a"] / (1 - 0.9 ** it["n"])
 
 
+def beside_a_plain_copy(it, new):
+    it["a"].lerp_(new, 0.1)
+    it["b"].copy_(new)
+
+
 KEPT = {in_place: "a", by_assignment: "a", made_by_the_first_step: "c", noted_by_the_first_step: "c"}
-KEPT |= {through_each_other: "ab", with_a_corrected_copy: "abn"}
+KEPT |= {through_each_other: "ab", with_a_corrected_copy: "abn", beside_a_plain_copy: "ab"}
 
 
 def job_and_step(note):
@@ -77,6 +82,6 @@ def test_gradients_that_only_pile_up_are_saved():
 
 
 def test_what_each_step_makes_anew_is_left_out_and_named(caplog):
-    job, _ = job_and_step(lambda it, new: it.update(a=new * 2))
+    job, _ = job_and_step(lambda it, new: it.update(a=new * new.sum()))
     assert not [name for name in initial_state(job) if name.startswith("kept/")]
     assert "Each step sets model.it[a] anew" in caplog.text

@@ -91,7 +91,11 @@ class Program:
         keep(kept | reported, [value for each in evaluated for value in each.values])
         unread = set(self._leaves.values()) - kept - {STATE_OF_PYTHON}
         unread = {x for x in unread for value in self._next_values([x]) if self._leaves.get(value.call) != x}
-        kept |= (lasting := self._building_on_themselves(unread, reached))
+        state = {(x.call, x.index) for x in self._next_values(kept)} | {(x, 0) for x in self._leaves if x in reached}
+        copies = {
+            x for x in unread if x.startswith("kept/") and all(_is_copy(y, state) for y in self._next_values([x]))
+        }
+        kept |= (lasting := self._building_on_themselves(unread, reached) | copies)
         keep(lasting)
         self.left_out = sorted(x.removeprefix("kept/") for x in unread - kept if x.startswith("kept/"))
         """The variables that each step sets, and that are no part of the state."""
@@ -298,6 +302,15 @@ def evaluation_key(state: Mapping[str, Any], number: Any = None) -> Any:
     """Returns the key that an evaluation of this state draws from. A set's batches each have their `number`."""
     key = jax.random.fold_in(state["key"], ~state["steps"])
     return key if number is None else jax.random.fold_in(key, number)
+
+
+def _is_copy(value: Value, originals: Collection[tuple[Call, int]]) -> bool:
+    """Tells whether a value is made from just one of some others, as the buffers of an averaged model are."""
+    while (value.call, value.index) not in originals:
+        if [(x.shape, x.dtype) for x in value.call.operands] != [(value.shape, value.dtype)]:
+            return False
+        (value,) = value.call.operands
+    return not value.is_known
 
 
 def _without_sizes(message: str) -> str:

@@ -53,7 +53,8 @@ class Watch:
         """Yields each group of places, with the keys of those that were set or deleted, and what they have held."""
         for group, copy in zip(self._groups, [*self._copies, *self._readings[0]], strict=True):
             now = group.holder.read() if group.holder.live is None else group.holder.live
-            old, new = (dict(enumerate(each)) if isinstance(each, list | set) else each for each in (copy, now))
+            pair = ([frozenset(each)] if isinstance(each, set) else each for each in (copy, now))
+            old, new = (dict(enumerate(each)) if isinstance(each, list) else each for each in pair)
             earlier = ((key, old.get(key, ABSENT)) for key in {**old, **new})
             yield group, {key: was for key, was in earlier if not is_same(was, new.get(key, ABSENT))}
 

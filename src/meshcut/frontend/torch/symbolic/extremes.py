@@ -10,6 +10,7 @@ from functools import cache, partial, reduce
 from typing import Any
 
 import torch
+from jax.extend import source_info_util
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.symbolic import refusals, tensors
@@ -44,19 +45,24 @@ class Extremes:
             self._unsure_gradients(conditions)
             return run(outputs, *args, **kwargs)
         inputs = [] if kwargs["accumulate_grad"] else list(map(_node_of, args[3]))
-        ends = {*(inputs or (node for node in conditions if not any(_following(node))))}
-        # If no end is reached, eager PyTorch raises an error.
-        certain = {_ALWAYS, _either(conditions.get(node, frozenset()) for node in ends)}
-        unsure = {node: each for node, each in conditions.items() if each not in certain}
-        if any(map(private.is_checkpoint, unsure)):  # Its parameters are in no graph yet.
-            raise _MAY_BE_NONE.at(None)
+        ends = {node for node in conditions if not any(_following(node))}
+        reaches_any = _either(conditions[node] for node in ends)
+        unsure = {node: each for node, each in conditions.items() if each not in (_ALWAYS, reaches_any)}
+        if any(private.is_checkpoint(node) or _has_hooks(node) for node in unsure):  # These would not wait for the end.
+            raise _MAY_BE_NONE.at(source_info_util.current().traceback)
         lacking, value_of = (
             [] if inputs else self._unsure_gradients(conditions),
             cache(lambda x: self._value(x, value_of)),
         )
+        if reaches_any != _ALWAYS and not all(self._takes_zeros_for_none(getattr(x, "variable", None)) for x in ends):
+            private.assert_in_step(
+                value_of(reaches_any), "after `max` or `min` the loss needs no gradient, so use clamp"
+            )
         handles = []
         for node, condition in unsure.items():
-            leaves = [x is not None and (x in ends or conditions[x] != condition) for x in _following(node)]
+            leaves = [
+                x is not None and (x in ends or x in inputs or conditions[x] != condition) for x in _following(node)
+            ]
             handles += [node.register_hook(partial(self._gated, value_of(condition), leaves))] if any(leaves) else []
         try:
             results = run(outputs, *args, **kwargs)
@@ -106,7 +112,7 @@ class Extremes:
         pairs = zip(gradients, leaves, strict=True)
         return tuple(self.chosen(holds, x, 0) if is_leaving and x is not None else x for x, is_leaving in pairs)
 
-    def _takes_zeros_for_none(self, leaf: torch.Tensor) -> bool:
+    def _takes_zeros_for_none(self, leaf: Any) -> bool:
         """Only SGD does, with neither momentum nor decay."""
         groups = [(x, group) for x in self._optimizers for group in x.param_groups if leaf in set(group["params"])]
         settings = [group.get(name) for _, group in groups for name in ("momentum", "weight_decay")]
@@ -116,6 +122,10 @@ class Extremes:
 
 def _node_of(output: Any) -> Any:
     return (torch.autograd.graph.get_gradient_edge(output) if torch.is_tensor(output) else output).node
+
+
+def _has_hooks(node: Any) -> bool:
+    return hasattr(node, "variable") and any(getattr(node.variable, name) for name in private.TENSOR_HOOKS)
 
 
 def _following(node: Any) -> list[Any]:
