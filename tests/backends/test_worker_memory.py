@@ -147,10 +147,10 @@ def miscounted(run_dir: Path, engine: str) -> Command:
 
 
 @pytest.mark.parametrize("engine", ["native", "jax"])
-def test_an_allocation_over_the_bound_is_refused_once_and_the_steps_before_it_are_committed(tmp_path, engine):
+def test_an_allocation_over_the_bound_is_refused_twice_and_the_steps_before_it_are_committed(tmp_path, engine):
     with miscounted(tmp_path, engine) as command:
         assert re.search(r"holds .*B of memory and was refused .*B more, and its bound is", command.refusal(1))
-        assert [(each["cause"], each["step"]) for each in command.events("failure")] == [("memory", 4)]
+        assert [(each["cause"], each["step"]) for each in command.events("failure")] == [("memory", 4)] * 2
         assert [each["step"] for each in command.events("commit")] == [3]
 
 

@@ -44,7 +44,7 @@ def test_a_snapshot_that_has_decayed_is_not_taken_for_its_commit():
     schema = Schema(Mesh.of({"x": 1}), (SavedLeaf("w", (4,), "int8", Sharding(((),))),))
     shards, device, latest = Mock(), Mock(put=list), Checkpoint(Commit(1, 10, b""), schema)
     shards.restore.side_effect = lambda _, __, rank, blocks, secret: blocks[0].fill(2)
-    snapshot = Snapshot(schema, shards, Mock(), Mock(), Mock(take=queue.Queue.get))
+    snapshot = Snapshot(schema, shards, Mock(), Mock(), Mock(take=queue.Queue.get), Mock())
     loader = StateLoader(MagicMock(), device, Mock(), schema, snapshot, shards, Mock(), Mock())
     assert loader.load(2, 0, latest) == loader.load(3, 0, latest) == [[2] * 4] and shards.restore.call_count == 1
     snapshot.blocks[0][1] ^= 1

@@ -10,6 +10,7 @@ from meshcut.runtime.protocol import Agent
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.calls import NO_LAST_STEP, Attend, SendResults
+from meshcut.runtime.services.local_disk import DiskEffect
 from tests.simulation.caller import Desk, Line
 from tests.simulation.children import ChildProcess, LoaderProcess, WorkerProcess
 from tests.simulation.coordinator import CoordinatorProcess
@@ -60,6 +61,7 @@ class AgentProcess(Process):
         self._connections: dict[int, Connection] = {}
         self._compiled_at: dict[tuple[CoordinatorProcess, str], float] = {}
         self.desk = Desk(self) if self.world.setup.has_caller else None
+        self.transfers = 0
         self.later(0, self.tick)
 
     @property
@@ -76,11 +78,8 @@ class AgentProcess(Process):
                 self.hear(connection, None)
             else:
                 connection.silent_s += self.world.setup.tick_s
-        self.feed(
-            s.MachineProbed(
-                self.disk_call_s, self.machine.stolen * self.world.setup.tick_s, self.world.setup.idle_cores
-            )
-        )
+        stolen_s = self.machine.stolen * self.world.setup.tick_s
+        self.feed(s.MachineProbed(self.disk_call_s, stolen_s, self.world.setup.idle_cores, self.transfers))
         self.feed(s.Tick())
         if self.desk:
             self.desk.keep_connected()
@@ -156,7 +155,7 @@ class AgentProcess(Process):
                     child.kill()
                 self.kill()
                 self.world.agent_quit(self, effect)
-            case s.Replicate() | s.Heal() | s.Collect() | s.Discard() | s.HandOver() if self.copies:
+            case _ if isinstance(effect, DiskEffect) and self.copies:
                 self.start_thread(self.copies.tend, effect)
 
     def bits_in(self, slot: m.Slot) -> int | None:

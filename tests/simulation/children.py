@@ -17,6 +17,7 @@ from meshcut.commits import Checkpoint, Damaged, Reader, Save, SaveFailed, Unrea
 from meshcut.commits.failures import DiskFull
 from meshcut.commits.shards.confirmation import Confirmation
 from meshcut.commits.shards.reuse import ShardWriter
+from meshcut.runtime.os.disk_watch import POLL_S
 from meshcut.runtime.protocol import WorkerLease
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -25,8 +26,9 @@ from meshcut.runtime.protocol.metrics import to_message
 from meshcut.runtime.protocol.repeats import RECEIVED, Run
 from meshcut.runtime.worker.repeater import Repeater, Stepper
 from meshcut.runtime.worker.slots import SlotLost
+from meshcut.system import transfers
 from tests.simulation import arithmetic
-from tests.simulation.copies import SimulatedPeers
+from tests.simulation.copies import SimulatedPeers, move_bytes
 from tests.simulation.kernel import Process, park, sleep
 from tests.simulation.network import LOOPBACK_S
 
@@ -61,7 +63,7 @@ class ChildProcess(Process):
         """While set, the thread that saves is stopped outside any disk call."""
         self.saver_hung_s = 0.0
         self._saver_alive_at = self._checked_at = self.kernel.now
-        self.progress_counter = 0
+        self.progress_counter = self.transfers = 0
         self._computing = False
         self._serials = itertools.count(1)
         self._additions: set[tuple[int, str]] = set()
@@ -81,6 +83,7 @@ class ChildProcess(Process):
         overruns = self.world.may_overrun
         waits = self.link_silence_s, self.stuck_s, self.saver_hung_s, saver_silence_s, self.disk_call_s
         beat = m.Heartbeat(self.progress_counter, self.clock.read(), *waits, self.silent_peer, may_overrun=overruns)
+        beat = replace(beat, transfers=self.transfers)
         self.tell(replace(beat, awaits_addition=isinstance(self, LoaderProcess) and self.wanted is not None))
         self.later(self.world.timing.heartbeat_s, self.tick)
 
@@ -276,7 +279,7 @@ class WorkerProcess(ChildProcess):
             try:
                 self._join = join
                 self._run_generation(generation, join.rank, join.start)
-            except GenerationOver:
+            except (GenerationOver, transfers.CalledOff):
                 pass
             except Unreachable as error:
                 suspect = None if join.start.placement else join.rank
@@ -449,7 +452,8 @@ class WorkerProcess(ChildProcess):
             self._wait(lambda: not self._saving, generation)
             self._snapshot_of = self._expected = None
             slow = [np.empty(leaf.block_shape, leaf.dtype) for leaf in self.world.schema.leaves[1:]]
-            self._reader(checkpoint).read_blocks(self.world.schema.leaves, rank, [self._snapshot, *slow])
+            with transfers.watched(lambda: self.lease.holds(generation)):
+                self._reader(checkpoint).read_blocks(self.world.schema.leaves, rank, [self._snapshot, *slow])
             self.world.oracle.read_slow(rank, checkpoint.commit.step, slow)
             self._snapshot_of = rank, checkpoint.commit.save
         return int(self._snapshot[0])
@@ -479,17 +483,25 @@ class WorkerProcess(ChildProcess):
         return self.lease.may_be_base(save)
 
     def _write(self, writer: ShardWriter, save: Save) -> None:
+        while self.lease.is_held(save):
+            sleep(POLL_S)
         while self.saver_hangs:
             sleep(self.world.timing.wakeup_s)
         rank, checksums, reused, error, is_full = writer.rank, {}, (), None, False
         slow = arithmetic.slow_blocks(self.world.setup.periods, rank, save.step)
+        is_called_off = False
         try:
+            with transfers.watched(lambda: self.lease.wants(save)):
+                move_bytes(self.machine.write_s)
             checksums[rank], reused = writer.write(save, [self._snapshot, *slow])
+        except transfers.CalledOff:
+            is_called_off = True
         except SaveFailed as failure:
             error, is_full = str(failure), isinstance(failure, DiskFull)
         share = digest.partial_digest(arithmetic.schema(self.world.setup.ranks), rank, [self._snapshot])
         decayed = () if self._expected in (None, self._snapshot[0]) else (rank,)
         self._saving = False
         report = m.SaveReport(save.step, checksums, error, cost_s=0.002, partial_digest=share, is_disk_full=is_full)
+        report = report.called_off() if is_called_off else report
         self.tell(m.Saved(save.generation, replace(report, reused=reused, decayed=decayed)))
         self.thread.unpark()

@@ -8,10 +8,11 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.calls import ToCaller, Wishes
 from meshcut.runtime.protocol.coordinator.leadership import Phase
+from meshcut.runtime.services import room
 from meshcut.runtime.services.coordinator import READ_LOG_EVERY_S
 from meshcut.runtime.services.log_requests import answer, check_copies, end_since
 from tests.simulation.caller import Line
-from tests.simulation.copies import SimulatedPeers
+from tests.simulation.copies import SimulatedPeers, Turns
 from tests.simulation.kernel import Process, sleep
 from tests.simulation.work import Meter
 
@@ -33,6 +34,7 @@ class CoordinatorProcess(Process):
         self._routes: dict[str, Connection] = {}
         self._serials: dict[str, int] = {}
         self._shards = machine.open_shards()
+        self._cleaning = Turns()
         self._log: commits.CommitLog | None = None
         self._proposal_at = self.world.proposal_at
         self.later(0, self.tick)
@@ -74,7 +76,9 @@ class CoordinatorProcess(Process):
                 case ToCaller(standing):
                     self._line.send(self._line.caller, standing)
                 case s.Discard(save):
-                    self.start_thread(self._shards.discard, save)
+                    self.start_thread(self._clean, self._shards.discard, save)
+                case s.MeasureRoom():
+                    self.start_thread(self._measure_room, effect)
                 case s.Conclude(outcome):
                     self.kill()
                     self.world.concluded(self, outcome)
@@ -121,8 +125,16 @@ class CoordinatorProcess(Process):
         if isinstance(result, s.GenerationBegun | s.Committed):
             self.world.operator.later(0, self.world.oracle.log_answered, result)
         if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.RoomMade):
-            self.start_thread(self._shards.collect, result.log.retained)
+            self.start_thread(self._clean, self._shards.collect, result.log.retained)
         self.later(0, self.feed, result)
+
+    def _clean(self, work, argument) -> None:
+        with self._cleaning.shared():
+            work(argument)
+
+    def _measure_room(self, order: s.MeasureRoom) -> None:
+        self._cleaning.await_idle()
+        self.later(0, self.feed, room.measure(self._shards, order))
 
     def _poll_log_for_the_end(self) -> None:
         while True:

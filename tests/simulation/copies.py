@@ -1,6 +1,7 @@
 """Replication between simulated local disks. Choosing sources, verifying and writing are real, but sockets are not."""
 
 import contextlib
+import contextvars
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -8,18 +9,58 @@ import greenlet
 from msgspec.structs import replace
 
 from meshcut import rpc
-from meshcut.commits import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save, Shards
+from meshcut.commits import Checkpoint, Commit, CommitLog, CopyService, Machine, Placement, Save
 from meshcut.commits.failures import BadCopy, CopyRefused, SaveFailed, Unreachable, UnreadableCopy
 from meshcut.commits.replication.hand_over import hand_over, held_shards
 from meshcut.commits.replication.recount import Answer
+from meshcut.commits.replication.surplus import Deletions
 from meshcut.commits.shards import peers
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import Cause, Fault
-from tests.simulation.kernel import park, sleep
+from meshcut.runtime.services import room
+from meshcut.runtime.services.local_disk import DiskEffect
+from meshcut.system import transfers
+from tests.simulation.kernel import current_process, park, sleep
 
 if TYPE_CHECKING:
     from tests.simulation import world
     from tests.simulation.agent import AgentProcess
+
+PART_S = 0.25
+
+
+def move_bytes(seconds: float) -> None:
+    """Takes as long as a large shard would, shows progress meanwhile, and may raise CalledOff."""
+    for _ in range(round(seconds / PART_S)):
+        sleep(PART_S)
+        current_process().transfers += 1
+        transfers.check()
+
+
+class Turns:
+    """A lock for simulated threads, which may also just count those that are at work."""
+
+    def __init__(self) -> None:
+        self._busy = 0
+
+    def await_idle(self) -> None:
+        while self._busy:
+            sleep(0.01)
+
+    @contextlib.contextmanager
+    def shared(self) -> Iterator[None]:
+        self._busy += 1
+        try:
+            yield
+        finally:
+            self._busy -= 1
+
+    def __enter__(self) -> None:
+        self.await_idle()
+        self._busy += 1
+
+    def __exit__(self, *_) -> None:
+        self._busy -= 1
 
 
 def reach(caller: "world.Machine", target: Machine) -> "Copies":
@@ -71,7 +112,7 @@ class SimulatedPeers(peers.Peers):
     def talk(self, machine: Machine):
         if machine.address not in self._failures:
             try:
-                yield _Channel(reach(self._machine, machine).shards, machine.name)
+                yield _Channel(reach(self._machine, machine))
                 return
             except rpc.ChannelClosed:
                 self._failures[machine.address] = f"{machine.name} does not answer"
@@ -79,8 +120,8 @@ class SimulatedPeers(peers.Peers):
 
 
 class _Channel:
-    def __init__(self, shards: Shards, name: str) -> None:
-        self._shards, self._name = shards, name
+    def __init__(self, other: "Copies") -> None:
+        self._shards, self._name, self._sender = other.shards, other.name, other.agent.machine
 
     def send(self, request: peers.GetSize | peers.GetBytes | peers.ShowCopies) -> None:
         self._request = request
@@ -92,7 +133,9 @@ class _Channel:
                 return peers.Shown(self._shards.show(request.save), self._name)
             copy = self._shards.local_copy(request.save, request.rank)
             if isinstance(request, peers.GetSize):
-                return peers.Size(copy.size())
+                size = copy.size()
+                move_bytes(self._sender.send_s if hasattr(current_process(), "transfers") else 0)
+                return peers.Size(size)
             data = memoryview(bytearray(request.length))
             copy.read_into(request.offset, data)
             return peers.Chunk(data)
@@ -113,21 +156,45 @@ class Copies(CopyService):
         self.name = agent.machine.name
         self.stored, self._checksums, self.is_leaving = {}, {}, False
         self.shards = self._shards = agent.machine.open_shards()
+        self._deletions, self._cleaning, self._making_way = Deletions(Turns()), Turns(), Turns()
+        self._calls_off = self._measured_in = 0
 
-    def tend(self, effect: s.Replicate | s.Heal | s.Collect | s.Discard | s.HandOver) -> None:
+    def tend(self, effect: DiskEffect) -> None:
         match effect:
             case s.Replicate(placement, save, checksums):
-                placed = all(self._place(placement, save, *shard) for shard in checksums.items())
+                calls_off = self._calls_off
+                with transfers.watched(lambda: calls_off == self._calls_off):
+                    placed = all(self._place(placement, save, *shard) for shard in checksums.items())
                 error = None if placed else f"Cannot save step {save.step} on enough machines."
-                self.agent.later(0, self.agent.feed, s.Replicated(save, error))
+                saves, is_called_off = self.shards.room([save]), not placed and calls_off != self._calls_off
+                self.agent.later(0, self.agent.feed, s.Replicated(save, error, 0.0, False, saves, is_called_off))
+            case s.CallOff():
+                self._calls_off += 1
+            case s.MeasureRoom():
+                with self._making_way:
+                    self._tend_room(effect)
             case s.Heal(latest, generation):
+                self._making_way.await_idle()
                 self.agent.later(0, self.agent.feed, self._heal_all(latest, generation))
             case s.HandOver(attempt, heirs):
                 self.agent.later(0, self.agent.feed, s.HandedOver(attempt, self._hand_over(heirs)))
             case s.Collect(retained):
-                self.shards.collect(retained)
+                with self._cleaning.shared():
+                    self.shards.collect(retained)
             case s.Discard(save):
-                self.shards.discard(save)
+                with self._cleaning.shared():
+                    self.shards.discard(save)
+
+    def _tend_room(self, order: s.MeasureRoom) -> None:
+        self._cleaning.await_idle()
+        is_beginning, self._measured_in = order.generation != self._measured_in, order.generation
+        if room.wants_more(room.measure(self.shards, order), is_beginning):
+            here, others = Machine(self.name, self.location, ()), SimulatedPeers(self.agent.machine)
+            with contextlib.suppress(OSError, BadCopy):
+                held = list(held_shards(self.shards, [commit for commit, _ in self._kept_commits()], here, ""))
+                while len(held) > len(held := [one for one in held if not self.give_up(others, one, order.placement)]):
+                    pass
+        self.agent.later(0, self.agent.feed, room.measure(self.shards, order))
 
     def _hand_over(self, heirs: Placement | None) -> str:
         self.is_leaving, kept = True, self._kept_commits()
@@ -173,8 +240,13 @@ class Copies(CopyService):
         """Has another machine make a copy, and returns whether it did. Its process may die or be paused halfway."""
         asking, problems = greenlet.getcurrent(), []
 
+        context = contextvars.copy_context()
+
         def copy() -> None:
-            problems.append(other._take(pull, SimulatedPeers(other.agent.machine)))
+            try:
+                problems.append(context.run(other._take, pull, SimulatedPeers(other.agent.machine)))
+            except transfers.CalledOff:
+                problems.append("called off")
             asking.unpark()
 
         other.agent.start_thread(copy)

@@ -52,6 +52,8 @@ class SimulatedDisk(FragileDisk):
         super().__init__()
         self.full = 0
         self.slow_s = 0.0
+        self.capacity: int | None = None
+        """How many bytes of shards it can hold."""
         self.read_only = 0
         self.dead = 0
         self._world = world
@@ -73,6 +75,21 @@ class SimulatedDisk(FragileDisk):
         if self.full:
             raise OSError(errno.ENOSPC, "No space left on device")
         super().append(file, data)
+        if self.capacity is not None and self.shard_bytes > self.capacity and self._files[file] in self._shard_files:
+            del self._files[file].now[-len(data) :]
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def free_bytes(self, path) -> int | None:
+        return None if self.capacity is None else max(self.capacity - self.shard_bytes, 0)
+
+    @property
+    def shard_bytes(self) -> int:
+        return sum(len(file.now) for file in self._shard_files)
+
+    @property
+    def _shard_files(self) -> list[Node]:
+        run = self.root.now.get(RUN_DIR.name)
+        return self.files(run.now["shards"]) if run and "shards" in run.now else []
 
     def sync(self, file) -> None:
         if self.slow_s:

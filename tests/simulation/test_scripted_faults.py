@@ -576,11 +576,20 @@ def test_a_standby_does_not_take_over_from_a_leader_whose_first_claim_is_slow(sy
 
 @pytest.mark.parametrize("survives_abort", [True, False])
 @pytest.mark.parametrize(("step", "committed"), [(1, None), (7, 6), (11, 10)])
-def test_a_step_that_is_refused_memory_is_not_tried_again(step, committed, survives_abort):
+def test_a_step_that_is_refused_memory_twice_ends_the_run(step, committed, survives_abort):
     world = Scripted(commit_every=10, survives_abort=survives_abort)
     world.refuses_memory_at = step
     world.run(30)
     assert (world.outcome(0).committed_step, world.outcome(0).error) == (committed, "refused")
+    assert [event["cause"] for event in world.events("failure")] == ["memory"] * 2
+
+
+def test_a_step_that_is_refused_memory_once_is_tried_again():
+    world = Scripted(commit_every=10)
+    world.refuses_memory_at = 17
+    world.on_event = lambda event: event == "abort" and setattr(world, "refuses_memory_at", None)
+    world.run(10)
+    assert not world.outcome(0) and world.commits[-1] > 17
     assert [event["cause"] for event in world.events("failure")] == ["memory"]
 
 

@@ -113,6 +113,8 @@ class Machine:
         """The share of its cores' time that it reports as stolen."""
         self.disk_errors = 0
         """While set, this machine's writes fail. Other machines that share the disk are not affected."""
+        self.write_s = self.send_s = 0.0
+        """How long a worker here takes to write a shard, and the machine to send one, with bytes moving all along."""
         self.cannot_load = False
         """While set, a child that starts on this machine cannot load the program."""
         self.blocked_stage: str | None = None

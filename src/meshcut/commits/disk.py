@@ -1,6 +1,7 @@
 """The file operations that durability depends on, behind one class, so that tests can cut the power at each of them."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import itertools
@@ -14,12 +15,26 @@ from pathlib import Path
 from typing import TypeVar
 
 from meshcut.commits.retries import with_retries
+from meshcut.system import transfers
 
 Bytes = bytes | bytearray | memoryview
 T = TypeVar("T")
 
 APPEND_BYTES = 1 << 21
 """The most that one call writes. A disk counts as stuck for as long as a call has not returned."""
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+@dataclass(frozen=True)
+class Content:
+    """The parts of a file that has at least `size` bytes. `publish` takes that room before it asks for the first."""
+
+    size: int
+    parts: Iterable[Bytes]
+
+    def __iter__(self) -> Iterator[Bytes]:
+        return iter(self.parts)
 
 
 class Disk:
@@ -28,6 +43,9 @@ class Disk:
     def create(self, path: Path) -> int:
         """Creates a file that must not exist yet, and returns a descriptor for writing."""
         return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
+
+    def reserve(self, file: int, size: int) -> None:
+        """Takes the room for a new file's first bytes. Only the disks that write shards do, and only where they can."""
 
     def append(self, file: int, data: Bytes) -> None:
         """Writes all of `data`, however many calls that takes."""
@@ -162,6 +180,12 @@ class UncachedDisk(Disk):
         self._drafts[file] = _Draft(self._take_buffer())
         return file
 
+    def reserve(self, file: int, size: int) -> None:
+        """Where `os.posix_fallocate` is not supported, the C library would write to every block instead."""
+        has_failed = size and _libc.fallocate(file, 0, ctypes.c_int64(0), ctypes.c_int64(size))
+        if has_failed and (error := ctypes.get_errno()) in (errno.ENOSPC, errno.EDQUOT):
+            raise OSError(error, os.strerror(error))
+
     def append(self, file: int, data: Bytes) -> None:
         """Copies `data` into the buffer, and writes the buffer each time it fills."""
         draft, rest = self._drafts[file], memoryview(data)
@@ -281,9 +305,12 @@ def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -
     try:
         file = disk.create(draft)
         try:
+            if isinstance(chunks, Content):
+                disk.reserve(file, chunks.size)
             for chunk in chunks:
                 for at in range(0, len(chunk), APPEND_BYTES):
-                    disk.append(file, memoryview(chunk)[at : at + APPEND_BYTES])
+                    disk.append(file, part := memoryview(chunk)[at : at + APPEND_BYTES])
+                    transfers.advance(len(part))
             disk.sync(file)
         finally:
             disk.close(file)

@@ -6,6 +6,10 @@ from pathlib import Path
 from typing import Protocol
 
 from meshcut.commits.disk import Bytes, Disk, publish, sync_ancestors
+from meshcut.system import transfers
+
+READ_BYTES = 1 << 23
+"""The most that one call reads, so that a slow read shows progress and can be left."""
 
 
 class ShardStore(Protocol):
@@ -83,7 +87,13 @@ class FileStore:
         return self._disk.version(self._root / name)
 
     def read_into(self, name: str, offset: int, buffer: memoryview) -> int:
-        return self._disk.read_into(self._root / name, offset, buffer)
+        count = 0
+        while part := buffer[count : count + READ_BYTES]:
+            count += (more := self._disk.read_into(self._root / name, offset + count, part))
+            transfers.advance(more)
+            if more < len(part):
+                break
+        return count
 
     def names(self, folder: str = "") -> list[str]:
         return self._disk.names(self._root / folder)

@@ -14,6 +14,7 @@ import asyncio
 import contextlib
 import functools
 import socket
+import threading
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -37,6 +38,7 @@ from meshcut.commits.records import Checkpoint, Machine, Placement, Save
 from meshcut.commits.replication import streams
 from meshcut.commits.replication.relay import Relay
 from meshcut.commits.replication.sites import identify_directory
+from meshcut.commits.replication.surplus import Deletions, is_held_as_placed
 from meshcut.commits.retries import with_retries
 from meshcut.commits.shards import peers
 from meshcut.commits.shards.peers import (
@@ -56,9 +58,11 @@ from meshcut.commits.shards.peers import (
     Size,
     Working,
 )
+from meshcut.commits.shards.reserves import FIRST_NUMBER
 from meshcut.commits.shards.shard_file import NO_FILE, SCRATCH_BYTES, ShardFile
 from meshcut.commits.shards.shards import Shards
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.system import transfers
 from meshcut.system.threads import in_background
 
 ADDRESS_FILE = "address"
@@ -66,7 +70,9 @@ PULL_THREADS = 4
 """This many shards at a time keep a fast disk busy."""
 HEAL_THREADS = 8
 """Healing a long history mostly waits, for round trips and syncs, so it copies more shards at a time."""
-WORKING_EVERY_S = 1.0
+WORKING_EVERY_S = 0.5
+STAND_INS = 3
+"""This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
 LEAVING_TOO = "it is leaving too"
 
 T = TypeVar("T")
@@ -107,6 +113,7 @@ class CopyService:
         self._checksums: dict[tuple[Save, int], int] = {}
         self._turns = weakref.WeakValueDictionary[tuple[Save, int], asyncio.Lock]()
         """Healing and a hand-over often want the same shard at once. They take turns, so that only one fetches it."""
+        self._deletions = Deletions()
         self._shards = shards
         self._secret = secret
         # These are separate pools, because pulls wait for other machines' reads and would otherwise deadlock.
@@ -245,14 +252,35 @@ class CopyService:
         placed = _placed_on(self.name, checkpoint.current, max(shards, default=0))
         return [rank for rank in shards if rank in placed or (save, rank) in self.stored]
 
-    def _with_peers(self, pool: PeersPool, work: Callable[[Peers], T]) -> asyncio.Future[T]:
-        """Starts work that reads from other machines on a thread. It must not wait for their pulls."""
+    def has_surplus(self, placement: Placement) -> bool:
+        """Returns whether this disk has a shard that the placement puts elsewhere. It may raise BadCopy or OSError."""
+        ranks = {rank for save in self._shards.saves() for rank in self._shards.ranks(save)}
+        return any(self._is_surplus(placement, rank) for rank in ranks)
+
+    def give_up(self, others: Peers, held: Pull, placement: Placement) -> bool:
+        """Deletes a copy if it is surplus and its holders have theirs, and returns whether it did. It blocks."""
+        shard = held.save, held.rank
+
+        def is_safe() -> bool:
+            return is_held_as_placed(others, held, placement, identify_directory(self._shards) or self.name)
+
+        def delete() -> bool:
+            self.stored.pop(shard, None)
+            return self._shards.give_up_copy(*shard)
+
+        return self._is_surplus(placement, held.rank) and self._deletions.carry_out(shard, is_safe, delete)
+
+    def _is_surplus(self, placement: Placement, rank: int) -> bool:
+        return rank < FIRST_NUMBER and all(machine.name != self.name for machine in placement.holders(rank))
+
+    async def _with_peers(self, pool: PeersPool, work: Callable[[Peers], T]) -> T:
+        """Does work that reads from other machines on a thread. It must not wait for their pulls."""
 
         def run() -> T:
             with pool.lend() as others:
                 return work(others)
 
-        return asyncio.get_running_loop().run_in_executor(self._healing, run)
+        return await transfer_on(self._healing, run)
 
     async def _keep_elsewhere(self, checkpoint: Checkpoint, rank: int, pool: PeersPool) -> str:
         """Gets a shard all its copies on the other working machines, and returns an error message or "" on success."""
@@ -288,6 +316,7 @@ class CopyService:
         own = self._shards.local_copy(save, rank)
         working = {machine.name for machine in checkpoint.current.machines} if checkpoint.current else set()
         problems, silent, is_unreadable = [], set(), False
+        self._deletions.withdraw((save, rank))
         try:
             self._verify_own(save, rank, checksum)
             return ""
@@ -330,7 +359,9 @@ class CopyService:
         untried = [one for one in placement.ring(pull.rank) if one.name != self.name and one.domain]
 
         async def place_one() -> bool:
-            while machine := next((one for one in untried if one.domain not in domains), None):
+            for _ in range(1 + STAND_INS):
+                if (machine := next((one for one in untried if one.domain not in domains), None)) is None:
+                    break
                 untried.remove(machine)
                 domains.add(machine.domain)
                 try:
@@ -439,10 +470,9 @@ class CopyService:
 
         async def copy_in_turn() -> str:  # On the threads that heal, since saves must not queue behind a hand-over.
             async with self._turns.setdefault((pull.save, pull.rank), asyncio.Lock()):
-                return await loop.run_in_executor(self._healing, copy)
+                return await transfer_on(self._healing, copy)
 
-        loop = asyncio.get_running_loop()
-        copying = loop.create_task(copy_in_turn()) if pull.is_hand_over else loop.run_in_executor(self._pulling, copy)
+        copying = asyncio.create_task(copy_in_turn() if pull.is_hand_over else transfer_on(self._pulling, copy))
         while not (await asyncio.wait([copying], timeout=WORKING_EVERY_S))[0]:
             if channel.closed:
                 copying.cancel()
@@ -457,6 +487,7 @@ class CopyService:
         if pull.is_hand_over:
             if self.is_leaving:
                 return LEAVING_TOO
+            self._deletions.withdraw(shard)
             with contextlib.suppress(BadCopy, OSError):
                 if self._checksums.get(shard) != pull.checksum or self.changed([shard]):
                     self._verify_own(*shard, pull.checksum)
@@ -480,9 +511,23 @@ class CopyService:
         return "; ".join(problems[:5]) or "no other machine is known"
 
     def _copy(self, save: Save, rank: int, checksum: int, source: RemoteCopy) -> None:
-        with contextlib.closing(streams.verified_content(source, checksum)) as content:
+        with streams.verified_content(source, checksum) as content:
             self._shards.put(save, rank, content)
         self.stored[save, rank], self._checksums[save, rank] = self._stamp(save, rank), checksum
+
+
+async def transfer_on(threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
+    """Does work on a thread, which leaves its transfers once the caller is cancelled."""
+    is_over = threading.Event()
+
+    def run() -> T:
+        with transfers.watched(lambda: not is_over.is_set()):
+            return work()
+
+    try:
+        return await asyncio.get_running_loop().run_in_executor(threads, run)
+    finally:
+        is_over.set()
 
 
 @functools.lru_cache(maxsize=8)

@@ -6,16 +6,18 @@ Four threads form a pipeline, and none of it runs on an event loop:
 """
 
 import contextlib
+import contextvars
 import socket
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from meshcut.commits.disk import rotating_buffers
+from meshcut.commits.disk import Content, rotating_buffers
 from meshcut.commits.failures import BadCopy
 from meshcut.commits.shards.peers import GetStream, Peers, RemoteCopy
 from meshcut.commits.shards.shard_file import SCRATCH_BYTES, ReadAhead, ShardFile, Source
 from meshcut.rpc import Secret, bulk
+from meshcut.system import transfers
 
 MIN_STREAM_BYTES = 1 << 23
 """A smaller shard is not worth another handshake and three threads."""
@@ -40,9 +42,15 @@ def send(sock: socket.socket, request: GetStream, source: Source) -> None:
         bulk.send(sock, request.key, parts)
 
 
-def verified_content(source: RemoteCopy, checksum: int) -> Generator[memoryview, None, None]:
-    """Yields the bytes of another machine's shard, or raises BadCopy or ChannelClosed."""
+@contextlib.contextmanager
+def verified_content(source: RemoteCopy, checksum: int) -> Iterator[Content]:
+    """Opens another machine's shard for copying. That and the reading raise BadCopy or ChannelClosed."""
     ahead = ReadAhead(source, SCRATCH_BYTES)
+    with contextlib.closing(_verified_parts(source, ahead, checksum)) as parts:
+        yield Content(ahead.size(), parts)
+
+
+def _verified_parts(source: RemoteCopy, ahead: ReadAhead, checksum: int) -> Generator[memoryview, None, None]:
     if ahead.size() < MIN_STREAM_BYTES:
         yield from ShardFile(ahead, checksum).content(MIN_STREAM_BYTES)
         return
@@ -76,7 +84,10 @@ class _StreamedCopy:
         self._offset = offset + len(buffer)
         if self._stream:
             try:
-                return self._stream.read_into(buffer)
+                for start in range(0, len(buffer), bulk.RECORD_BYTES):
+                    self._stream.read_into(record := buffer[start : start + bulk.RECORD_BYTES])
+                    transfers.advance(len(record))
+                return
             except OSError:
                 self._has_failed = True
                 self.close()
@@ -108,8 +119,13 @@ class StreamedRanges:
 
 def _one_ahead(items: Iterator[T]) -> Generator[T, None, None]:
     """Yields the items, while another thread makes the next one."""
+    context = contextvars.copy_context()
+
+    def make_next() -> T | None:
+        return context.run(lambda: next(items, None))
+
     with ThreadPoolExecutor(1, "shard-stream") as thread:
-        coming = thread.submit(next, items, None)
+        coming = thread.submit(make_next)
         while (item := coming.result()) is not None:
-            coming = thread.submit(next, items, None)
+            coming = thread.submit(make_next)
             yield item

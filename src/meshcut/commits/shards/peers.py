@@ -13,6 +13,7 @@ from meshcut.commits.log.local_copy import GetLog, KeepLog, LogPart, LogShown, S
 from meshcut.commits.records import Checkpoint, Machine, Placement, Save
 from meshcut.commits.shards.shard_file import SCRATCH_BYTES
 from meshcut.rpc import Address, BlockingChannel, ChannelClosed, Secret, bulk, connect_blocking
+from meshcut.system import transfers
 
 CHUNK_BYTES = SCRATCH_BYTES // 2
 SILENCE_S = 5.0
@@ -215,6 +216,9 @@ class Peers:
             except ChannelClosed as error:
                 self._failures[address] = f"{machine.name} does not answer ({error})"
                 raise ChannelClosed(self._failures[address]) from None
+            except transfers.CalledOff:
+                self._channels.pop(address).close()  # The rest of the answer is still on its way.
+                raise
 
     def stream(self, machine: Machine, request: GetStream) -> bulk.Receiver:
         """Gives the connection to a machine over to one long answer. It raises ChannelClosed if that machine fails."""
@@ -293,6 +297,7 @@ class RemoteCopy(NamedTuple):
                     raise ChannelClosed("it sent a chunk of the wrong size")
                 buffer[: len(data)] = data
                 buffer = buffer[len(data) :]
+                transfers.advance(len(data))
                 del data  # Otherwise two chunks would be held at once.
 
     def stream(self, offset: int, length: int) -> bulk.Receiver:
@@ -326,6 +331,7 @@ class RelayedCopy(NamedTuple):
             if len(data) != len(part):
                 raise BadCopy("came in a chunk of the wrong size")
             part[:] = data
+            transfers.advance(len(data))
             del data  # Otherwise two chunks would be held at once.
 
     def _ask(self, request: GetSize | GetBytes, kind: type) -> Any:

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from meshcut.commits import locks
-from meshcut.commits.disk import Bytes, Disk
+from meshcut.commits.disk import Bytes, Content, Disk
 from meshcut.commits.failures import (
     BadCopy,
     Damaged,
@@ -31,7 +31,7 @@ from meshcut.commits.ownership import DirectoryOwnership, Ownership
 from meshcut.commits.records import Checkpoint, Identity, LogExtent, Retained, Save
 from meshcut.commits.retries import is_transient
 from meshcut.commits.schema import Schema
-from meshcut.commits.shards import reserves, shard_file
+from meshcut.commits.shards import log_room, reserves, shard_file
 from meshcut.commits.shards.listing import Listing, notes_among, saves_among
 from meshcut.commits.shards.peers import Peers, ShowCopies
 from meshcut.commits.shards.reader import Reader
@@ -169,6 +169,11 @@ class Shards:
                 raise BadCopy("is not there, since that directory does not hold the run")
         except (WrongDirectory, OSError) as error:
             raise BadCopy(f"cannot be written: {error}") from None
+        try:
+            return self.log_copy.add(request, self.log_extent())
+        except BadCopy:
+            if not log_room.release(self.run_dir):
+                raise
         return self.log_copy.add(request, self.log_extent())
 
     def show_log(self, request: ShowLog) -> LogShown:
@@ -259,6 +264,19 @@ class Shards:
                 return free // size
         return None
 
+    def room_beside_commits(
+        self, latest: Save | None, open_saves: Iterable[Save], least_known: int | None
+    ) -> int | None:
+        """Returns how many saves like the latest commit fit beside the kept ones, or None if there is no known limit.
+
+        The open saves are among those that fit. If this disk has no part of that commit, it returns `least_known`.
+        """
+        with contextlib.suppress(OSError):
+            open_bytes = sum(map(self._size_of, open_saves))  # It comes first, since those saves are growing.
+            if (free := self.store.free_bytes()) is not None:
+                return (free + open_bytes) // size if latest and (size := self._size_of(latest)) else least_known
+        return None
+
     def _size_of(self, save: Save) -> int:
         total = 0
         for name in self.store.names(_folder(save)):
@@ -278,7 +296,7 @@ class Shards:
                     self.store.delete(probe)
             return shard_file.NO_FILE
         checksum, content = shard_file.encode(*zip(*pieces, strict=True))
-        self.put(save, rank, content)
+        self.put(save, rank, Content(sum(array.nbytes for _, array in pieces), content))
         return checksum
 
     def write_reserve(self, save: Save, label: reserves.Label, blocks: Sequence[np.ndarray]) -> None:
@@ -288,7 +306,7 @@ class Shards:
         try:
             self.open(save, reserves.number_of(checksum), checksum).verify()
         except BadCopy:
-            self.put(save, reserves.number_of(checksum), content)
+            self.put(save, reserves.number_of(checksum), Content(sum(each.nbytes for each in arrays), content))
 
     def find_reserves(self, checkpoint: Checkpoint, peers: Peers | None) -> dict[int, int]:
         """Returns the checksum of each reserve of a commit that can be found now, by its number."""
@@ -310,7 +328,9 @@ class Shards:
                 self.ownership.check(self.owner)
 
         with self._saving(save, name):
-            self.store.put(name, checked_content())
+            if self.owner and self.owner.has_local_disks:
+                self.timed(functools.partial(log_room.keep, self.run_dir))
+            self.store.put(name, Content(content.size if isinstance(content, Content) else 0, checked_content()))
 
     def timed(self, work: Callable[[], T]) -> T:
         """Does work that calls this directory's disk by other means, so that a hang in it counts as the disk's."""
@@ -417,6 +437,14 @@ class Shards:
         with contextlib.suppress(OSError):
             if self._is_owners():
                 self._delete(save)
+
+    def give_up_copy(self, save: Save, rank: int) -> bool:
+        """Deletes a shard that has all its copies elsewhere, unless a reader has pinned it. Returns whether it did."""
+        with contextlib.suppress(OSError):
+            if self._is_owners() and not self.is_pinned(save):
+                self.store.delete(self.local_copy(save, rank).name)
+                return True
+        return False
 
     def _delete(self, save: Save) -> None:
         self.store.delete_folder(_folder(save))

@@ -24,7 +24,7 @@ from meshcut.commits.storages.leases import Leases
 from meshcut.commits.storages.upload_progress import watch_uploads
 from meshcut.storage.cloud.bucket import Bucket, Parts
 from meshcut.storage.cloud.client import Outage
-from meshcut.system import heap
+from meshcut.system import heap, transfers
 
 DELETE_THREADS = 8
 
@@ -59,7 +59,8 @@ class BucketShards(Shards):
 
     def write_reserve(self, save: Save, label: Label, blocks: Sequence[np.ndarray]) -> None:
         write = functools.partial(super().write_reserve, save, label, blocks)
-        self._upload(write, [array for _, array in label.schema.cut(label.rank, blocks)])
+        with transfers.watched(lambda: True):  # An upload that was left could land on a later one that is needed.
+            self._upload(write, [array for _, array in label.schema.cut(label.rank, blocks)])
 
     def spare_copies(self, save: Save, rank: int) -> list[LocalCopy]:
         spare = self._spare(save, rank)

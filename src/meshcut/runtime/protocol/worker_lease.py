@@ -88,6 +88,15 @@ class WorkerLease:
             return False
         return self._last_save != (lease.generation, step, lease.save_retries)
 
+    def is_held(self, save: Save) -> bool:
+        """Returns whether a save has yet to be given its room on the disks."""
+        return (lease := self.current) is not None and self.holds(save.generation) and save.step in lease.held_saves
+
+    def wants(self, save: Save) -> bool:
+        """Returns whether a save that is being written can still be committed."""
+        lease = self.current
+        return lease is not None and lease.generation == save.generation and save.step not in lease.failed_saves
+
     def begin_confirmation(self, now: float, generation: int, step: int) -> Confirm | None:
         """Returns a request to confirm this step's commit, unless it has returned that one before."""
         request = self.current.confirm if self.current and self.allows(now, generation, step) else None

@@ -38,6 +38,10 @@ from meshcut.runtime.services.etcd_on_disk import etcd_on_disk
 from meshcut.runtime.services.event_loop import EventLoop
 from meshcut.runtime.services.hand_over import hand_over_all, has_saves
 from meshcut.runtime.services.healing import Healer
+from meshcut.runtime.services.room import LocalRoom
+
+Update = s.Replicate | s.CallOff | s.Heal | s.Collect | s.Discard | s.MeasureRoom
+DiskEffect = Update | s.HandOver
 
 
 class LocalDisk:
@@ -52,6 +56,8 @@ class LocalDisk:
         self._cleanup_thread = ThreadPoolExecutor(1)
         self._copies: CopyService | None = None
         self._healer: Healer | None = None
+        self._own_room: LocalRoom | None = None
+        self._copying: asyncio.Task[None] | None = None
         self._serving: asyncio.Task[None] | None = None
         self._healing: asyncio.Task[None] | None = None
         self._handing_over: asyncio.Task[None] | None = None
@@ -79,14 +85,14 @@ class LocalDisk:
         self._shard_transfer_s = state_bytes / bundle.mesh.size / bundle.target.between.bytes_per_s
         return self._address
 
-    def perform(self, effect: s.Replicate | s.Heal | s.Collect | s.Discard | s.HandOver) -> None:
+    def perform(self, effect: DiskEffect) -> None:
         """Starts carrying out an effect. Until `serve` the disk may be a shared one, and so is left alone."""
         if isinstance(effect, s.HandOver):
             if self._handing_over:
                 self._handing_over.cancel()
             self._handing_over = self._service.spawn(self._hand_over(effect))
-        elif self._healer:
-            self._update_disk(self._healer, effect)
+        elif self._healer and self._own_room:
+            self._update_disk(self._healer, self._own_room, effect)
 
     async def close(self) -> None:
         """Waits for the deletions that have been started."""
@@ -111,6 +117,9 @@ class LocalDisk:
         self._copies = self._copies or await listen_somewhere(self._network, start)
         self._copies.is_leaving = self._handing_over is not None
         self._healer = Healer(self._copies, self._shards, self._fetch_commits, setup.timing)
+        self._own_room = LocalRoom(
+            self._copies, self._shards, self._cleanup_thread, self._asker.fetch, self._service.feed
+        )
         self._service.spawn(self._healer.keep_trying())
         self._service.spawn(self._healer.keep_scrubbing())
         self.is_serving.set()
@@ -130,40 +139,48 @@ class LocalDisk:
         request = FetchCommits(tuple(self._copies.ranks_of_interest(self._placement, size)), size)
         return await self._asker.fetch(index, request, machines)
 
-    def _update_disk(self, healer: Healer, effect: s.Replicate | s.Heal | s.Collect | s.Discard) -> None:
+    def _update_disk(self, healer: Healer, room: LocalRoom, effect: Update) -> None:
         if isinstance(effect, s.Replicate | s.Heal):
             self._placement = effect.placement if isinstance(effect, s.Replicate) else effect.checkpoint.current
             self._cleanup_thread.submit(self._note_address)  # Each time, since the disk may have been emptied.
         match effect:
-            case s.Replicate():
-                self._service.spawn(self._replicate(healer, effect))
+            case s.Replicate(placement, save, checksums) if self._copies:
+                self._copying = asyncio.create_task(self._copies.replicate(placement, save, checksums))
+                self._service.spawn(self._replicate(healer, effect, self._copying))
+            case s.CallOff() if self._copying:
+                self._copying.cancel()
+            case s.MeasureRoom():
+                self._service.spawn(room.tend(effect, Machine(self._setup.machine, self._address, ())))
             case s.Heal():
                 if self._healing:
                     self._healing.cancel()
-                self._healing = self._service.spawn(self._heal(healer, effect))
+                self._healing = self._service.spawn(self._heal(healer, room, effect))
             case s.Collect(retained):
                 healer.retained = retained
                 self._cleanup_thread.submit(self._shards.collect, retained)
             case s.Discard(save):
                 self._cleanup_thread.submit(self._shards.discard, save)
 
-    async def _replicate(self, healer: Healer, order: s.Replicate) -> None:
+    async def _replicate(self, healer: Healer, order: s.Replicate, copying: asyncio.Task[None]) -> None:
         """Has a save copied. Most of the time that this takes is waiting, which costs training nothing."""
-        assert self._copies and self._schema
+        assert self._schema
         error, is_own_fault, began_at, cpu_began_s = None, False, time.monotonic(), time.process_time()
         try:
-            await self._copies.replicate(order.placement, order.save, order.checksums)
-            await healer.restore_vanished(
-                order, self._schema, lambda: self._service.feed(s.Refilling(order.save.generation))
-            )
+            await asyncio.wait([copying])
+            if not copying.cancelled():
+                copying.result()
+                on_begin = functools.partial(self._service.feed, s.Refilling(order.save.generation))
+                await healer.restore_vanished(order, self._schema, on_begin)
         except SaveFailed as failure:
             error, is_own_fault = str(failure), isinstance(failure, CopyRefused)
         cpu_s = (time.process_time() - cpu_began_s) / self._setup.slots
         link_s = self._shard_transfer_s * (order.placement.copies - 1)
         cost_s = min(cpu_s + link_s, time.monotonic() - began_at)
-        self._service.feed(s.Replicated(order.save, error, cost_s, is_own_fault, await self._room(healer, order.save)))
+        room = await self._room(healer, order.save)
+        self._service.feed(s.Replicated(order.save, error, cost_s, is_own_fault, room, copying.cancelled()))
 
-    async def _heal(self, healer: Healer, order: s.Heal) -> None:
+    async def _heal(self, healer: Healer, own_room: LocalRoom, order: s.Heal) -> None:
+        await own_room.made_way()
         healed = await healer.heal(order)
         room = await self._room(healer, order.checkpoint.commit.save) if healed.error else None
         self._service.feed(msgspec.structs.replace(healed, room=room))

@@ -41,7 +41,7 @@ from meshcut.runtime.protocol.messages import (
 )
 from meshcut.runtime.protocol.worker_lease import LeaseEvent, WorkerLease
 from meshcut.runtime.worker.device import fault_of
-from meshcut.system import processes
+from meshcut.system import processes, transfers
 from meshcut.system.threads import start_helper
 
 T = TypeVar("T")
@@ -260,4 +260,5 @@ class AgentLink:
         thread_silence_s = max(saver_silence_s, waits.thread_silence_s)
         ages_s = waits.link_silence_s, waits.stuck_s, saver_hung_s, thread_silence_s, disk_call_s
         links = waits.silent_peer, waits.sending_s
-        self.tell(Heartbeat(progress_counter, looked_at, *ages_s, *links, waits.may_overrun, waits.traffic))
+        rest = waits.may_overrun, waits.traffic
+        self.tell(Heartbeat(progress_counter, looked_at, *ages_s, *links, *rest, transfers=transfers.advances()))

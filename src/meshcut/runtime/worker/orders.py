@@ -18,13 +18,17 @@ from meshcut.runtime.protocol.calls import Order
 from meshcut.runtime.protocol.messages import Join
 from meshcut.runtime.worker.agent_link import GenerationOver
 from meshcut.runtime.worker.functions import HeldFunctions
+from meshcut.runtime.worker.views import Views
 from meshcut.system import processes
 
 
 class WorkerOrders:
     """Reads and answers the orders of one generation, as one rank."""
 
-    def __init__(self, path: str, functions: HeldFunctions, is_stateless: bool, join: Join, device: Device) -> None:
+    def __init__(
+        self, path: str, functions: HeldFunctions, is_stateless: bool, join: Join, device: Device, views: Views
+    ) -> None:
+        self._views = views
         self._path, self._functions, self._join, self._device = path, functions, join, device
         self._parcels = Parcels(lambda _: functions.bundle, is_stateless)
 
@@ -52,7 +56,7 @@ class WorkerOrders:
             else:
                 results = device.call(order.function, [*state, *self._arguments(file, parcel)])
             costs = device.sent_bytes() - sent_before, processes.memory_bytes("VmHWM")
-            parcel.write_results(file, self._join.rank, map(device.view, results), costs)
+            parcel.write_results(file, self._join.rank, self._views.of(results), costs)
         return costs[1]
 
     @contextlib.contextmanager

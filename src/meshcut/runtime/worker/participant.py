@@ -19,6 +19,8 @@ from meshcut.runtime.worker.functions import HeldFunctions
 from meshcut.runtime.worker.memory_guard import IdleMemoryTooLarge, MemoryGuard
 from meshcut.runtime.worker.orders import WorkerOrders
 from meshcut.runtime.worker.slots import SlotLost
+from meshcut.runtime.worker.views import Views
+from meshcut.system.transfers import CalledOff
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +36,7 @@ class Participant:
         self._bundle = program.bundle
         self._rank: int | None = None
         self._state: list[Block] = []
+        self._views = Views(device, are_copies=bool(program.bundle.target.accelerator))
         self._orders: WorkerOrders | None = None
         device.load(program.bundle)
         self._memory = MemoryGuard(program.bundle, self._refused_memory)
@@ -51,7 +54,7 @@ class Participant:
             generation = join.lease.generation
             try:
                 self._run_generation(generation, join)
-            except GenerationOver:
+            except (GenerationOver, CalledOff):
                 pass
             except IdleMemoryTooLarge as error:
                 self._agent_link.tell(m.CannotLoad(str(error), error.exit_code))
@@ -62,6 +65,7 @@ class Participant:
                     self._agent_link.wait(lambda: None)  # This never returns.
                 self._agent_link.apply(m.Failed(generation, self._diagnose(join, error)))
             self._state = []
+            self._views.forget()
             self._functions.reset()
             if reason := self._leave():
                 logger.info("Worker %s asks to be replaced, because %s.", self._rank, reason)
@@ -92,7 +96,7 @@ class Participant:
         self._rank, program, slot = join.rank, self._program, join.machine_ranks.index(join.rank)
         if program.caller_port or program.is_stateless:
             self._orders = WorkerOrders(
-                self._setup.orders_path, self._functions, program.is_stateless, join, self._device
+                self._setup.orders_path, self._functions, program.is_stateless, join, self._device, self._views
             )
         logger.info("Worker %d joins generation %d.", join.rank, generation)
         with self._agent_link.blocking_io() if self._device.connect_may_block else contextlib.nullcontext():

@@ -8,6 +8,7 @@ repeated starts again from the snapshot too.
 
 import contextlib
 import ctypes
+import itertools
 import mmap
 import queue
 import time
@@ -28,8 +29,9 @@ from meshcut.rpc import Secret
 from meshcut.runtime.history.timeline import Recorder
 from meshcut.runtime.os.disk_watch import WriterWatchdog
 from meshcut.runtime.protocol.messages import Saved, SaveReport, Slot
+from meshcut.runtime.protocol.worker_lease import WorkerLease
 from meshcut.runtime.worker.slots import hash_blocks, offsets_of, read_slot
-from meshcut.system import processes
+from meshcut.system import processes, transfers
 from meshcut.system.threads import in_background, start_helper
 
 _POPULATE_BYTES = 1 << 24
@@ -71,6 +73,7 @@ class Snapshot:
         recorder: Recorder,
         on_saved: Callable[[Saved], None],
         watchdog: WriterWatchdog,
+        lease: WorkerLease,
     ) -> None:
         self.blocks = _untouched_blocks(schema)
         self.in_use = False
@@ -81,7 +84,7 @@ class Snapshot:
         self._shards = shards
         self._recorder = recorder
         self._on_saved = on_saved
-        self._watchdog = watchdog
+        self._watchdog, self._lease = watchdog, lease
         self._holds: tuple[int, Save] | None = None
         self._held_hash: int | None = None
         self._jobs: queue.Queue[Callable[[], None]] = queue.Queue()
@@ -132,15 +135,21 @@ class Snapshot:
         self._jobs.put(lambda: self._write(writer, save, report))
 
     def confirm(
-        self, confirmation: Confirmation, restarts: bool, secret: Secret, on_done: Callable[[str], None]
+        self,
+        generation: int,
+        confirmation: Confirmation,
+        restarts: bool,
+        secret: Secret,
+        on_done: Callable[[str], None],
     ) -> None:
         """Starts confirming a commit, whose state the blocks should hold. `on_done` gets the error, or ""."""
         rank, save = confirmation.writer.rank, confirmation.checkpoint.commit.save
 
         def run() -> None:
             try:
-                error = confirmation.run(restarts, lambda: self.blocks if self.holds_intact(rank, save) else None)
-                error = error or self._copy_reserves(confirmation.checkpoint, rank, secret)
+                with transfers.watched(lambda: self._lease.holds(generation)):
+                    error = confirmation.run(restarts, lambda: self.blocks if self.holds_intact(rank, save) else None)
+                error = error or self._copy_reserves(generation, confirmation.checkpoint, rank, secret)
             except Exception as failure:  # As for a save, there must be an answer.
                 error = f"worker {rank}: {failure!r}"
             self.in_use = False
@@ -149,11 +158,12 @@ class Snapshot:
         self.in_use = True
         self._jobs.put(run)
 
-    def release(self, confirmation: Confirmation, on_done: Callable[[], None]) -> None:
+    def release(self, generation: int, confirmation: Confirmation, on_done: Callable[[], None]) -> None:
         """Starts deleting a commit's needless reserves. The next save waits for that."""
 
         def run() -> None:
-            with contextlib.suppress(Exception):  # A reserve that stays goes with its commit.
+            # A reserve that stays goes with its commit.
+            with contextlib.suppress(Exception), transfers.watched(lambda: self._lease.holds(generation)):
                 self._shards.patiently(confirmation.release)
             self.in_use = False
             on_done()
@@ -161,7 +171,7 @@ class Snapshot:
         self.in_use = True
         self._jobs.put(run)
 
-    def _copy_reserves(self, checkpoint: Checkpoint, rank: int, secret: Secret) -> str:
+    def _copy_reserves(self, generation: int, checkpoint: Checkpoint, rank: int, secret: Secret) -> str:
         """On local disks, returns "" once the commit's reserves on this one have their copies, or else why not."""
         pulls = []
         if placement := checkpoint.current:
@@ -170,17 +180,24 @@ class Snapshot:
                 pulls = held_reserves(self._shards, checkpoint.commit.save, here)
         if not (placement and pulls):
             return ""
-        with contextlib.closing(Peers(secret)) as others:
-            copying = in_background(lambda: copy_reserves(others, self._shards, pulls, placement), "copy-reserves")
-            self._watchdog.wait_until(copying.done)
-            return copying.result()
+
+        def copy() -> str:
+            with contextlib.closing(Peers(secret)) as others:
+                return copy_reserves(others, self._shards, pulls, placement)
+
+        copying = in_background(copy, "copy-reserves")
+        self._watchdog.wait_until(lambda: copying.done() or not self._lease.holds(generation))
+        return copying.result() if copying.done() else "The generation has ended."
 
     def _copy(self, block: np.ndarray, source: np.ndarray) -> None:
+        """The threads get only addresses, since one may keep its arguments for a while after it is done (views.py)."""
         parts = min(_COPY_THREADS, block.nbytes // _COPY_PART_BYTES)
-        if parts < 2 or not source.flags.c_contiguous:
+        if parts < 2 or not source.flags.c_contiguous or (source.shape, source.dtype) != (block.shape, block.dtype):
             np.copyto(block, source)
-        else:
-            list(self._copiers.map(np.copyto, *(np.array_split(each.reshape(-1), parts) for each in (block, source))))
+            return
+        bounds = itertools.pairwise(block.nbytes * part // parts for part in range(parts + 1))
+        moves = [(block.ctypes.data + start, source.ctypes.data + start, stop - start) for start, stop in bounds]
+        list(self._copiers.map(ctypes.memmove, *zip(*moves, strict=True)))
 
     def read(self, rank: int, checkpoint: Checkpoint, secret: Secret) -> None:
         """Fills the blocks from a commit. The secret lets it fetch shards from other machines."""
@@ -202,11 +219,18 @@ class Snapshot:
         while True:
             self._watchdog.take(self._jobs)()
 
+    def _is_wanted(self, save: Save) -> bool:
+        """An upload that is left may yet land, so it is left only once no other try can have its name."""
+        return self._lease.holds(save.generation) if self._shards.is_remote else self._lease.wants(save)
+
     def _write(self, writer: ShardWriter, save: Save, report: SaveReport) -> None:
         rank, cpu_began_s = writer.rank, self._shards.cpu_s()
         try:
-            with self._recorder.span("write", save.step):
-                self._held_hash = hash_blocks(self.blocks)  # First, so that no change since the write can hide.
+            self._held_hash = hash_blocks(self.blocks)  # First, so that no change since the write can hide.
+            self._watchdog.wait_until(lambda: not self._lease.is_held(save))
+            with self._recorder.span("write", save.step), transfers.watched(lambda: self._is_wanted(save)):
+                if not self._lease.holds(save.generation):
+                    raise transfers.CalledOff
                 checksum, reused = writer.write(save, self.blocks)
                 share = digest.partial_digest(self._schema, rank, self.blocks)
                 held = replicas.hash_replicated(self._schema, rank, self.blocks)
@@ -215,6 +239,8 @@ class Snapshot:
             )
             if self.expected_hash is not None and hash_blocks(self.blocks) != self.expected_hash:
                 report = replace(report, decayed=(rank,))
+        except transfers.CalledOff:
+            report = report.called_off()
         except Exception as failure:  # Whatever it is, the save must be reported, or everyone would wait for it.
             error = str(failure) if isinstance(failure, SaveFailed) else f"worker {rank}: {failure!r}"
             report = replace(report, error=error, is_disk_full=isinstance(failure, DiskFull))

@@ -15,6 +15,7 @@ from meshcut.runtime.config import Program
 from meshcut.runtime.protocol.messages import Slot
 from meshcut.runtime.worker.agent_link import AgentLink
 from meshcut.runtime.worker.snapshot import Snapshot
+from meshcut.system import transfers
 from meshcut.weights.loading import read_block, reopen_weights
 
 
@@ -109,9 +110,9 @@ class StateLoader:
 
     @contextlib.contextmanager
     def _reading(self, generation: int) -> Iterator[None]:
-        """Waits until the snapshot is free to be read into, and keeps the slow read from counting as a hang."""
+        """Waits until the snapshot is free to be read into, and lets the read be slow, and be left at an abort."""
         self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
-        with self._agent_link.blocking_io():
+        with self._agent_link.blocking_io(), transfers.watched(lambda: self._agent_link.lease.holds(generation)):
             yield
 
 

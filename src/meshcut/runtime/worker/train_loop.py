@@ -72,7 +72,7 @@ class Worker(Participant):
         agent_link.disk_timer = timer = DiskTimer(commits.UncachedDisk(is_read_again=not storage.is_shared))
         agent_link.saver = self._watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._shards = storage.shards(timer.disk)
-        self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog)
+        self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog, agent_link.lease)
         self._loader = StateLoader(
             agent_link, device, program, schema, self._snapshot, self._shards, timer.disk, setup.secret
         )
@@ -109,13 +109,13 @@ class Worker(Participant):
         while True:
             if reserved and step > reserved.checkpoint.commit.step:
                 self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
-                self._snapshot.release(reserved, self._agent_link.wake)
+                self._snapshot.release(generation, reserved, self._agent_link.wake)
                 reserved = None
             with span("wait", step + 1):
                 turn = self._await_turn(generation, step)
             if turn == "save":
                 with span("snapshot", step):
-                    views = map(self._device.view, self._state)
+                    views = self._views.of(self._state)
                     save = commits.Save(generation, step)
                     self._snapshot.save(writer, save, views, self._sent_bytes, self._busy_s, self._repeater.state_hash)
             elif isinstance(turn, m.Confirm):
@@ -166,7 +166,7 @@ class Worker(Participant):
             with self._recorder.span("snapshot", step):
                 self._slots.allocate(index)
                 stopwatch = Stopwatch()
-                filled = self._slots.fill(index, map(self._device.view, self._state))
+                filled = self._slots.fill(index, self._views.of(self._state))
         except OSError:  # The machine is short of memory, and the run does without.
             return nans.changes(self._state)
         changes = nans.changes(self._state, filled.without_nans)
@@ -186,7 +186,7 @@ class Worker(Participant):
         snapshot = self._snapshot
         if not snapshot.holds(join.rank, join.start.save_of(generation, step)):
             self._agent_link.wait(lambda: None if snapshot.in_use else True, generation)
-            snapshot.keep(map(self._device.view, self._state))
+            snapshot.keep(self._views.of(self._state))
 
     def _confirmation(self, generation: int, writer: ShardWriter, latest: commits.Checkpoint) -> Confirmation:
         def report_damage(save: commits.Save, reason: str) -> None:
@@ -201,7 +201,7 @@ class Worker(Participant):
             self._agent_link.tell(m.Confirmed(generation, request.serial, error))
             self._agent_link.wake()
 
-        self._snapshot.confirm(confirmation, request.restarts, self._setup.secret, answer)
+        self._snapshot.confirm(generation, confirmation, request.restarts, self._setup.secret, answer)
 
     def _restore_kept_state(self) -> None:
         self._state = []  # It is freed first, so that the memory bound holds.
@@ -219,7 +219,7 @@ class Worker(Participant):
                 results = self._run_step(step, batches)
             finally:
                 trail = device.take_trail()
-            state, metrics = (hash_blocks(map(device.view, blocks)) for blocks in (self._state, results))
+            state, metrics = (hash_blocks(self._views.of(blocks)) for blocks in (self._state, results))
             return results, Run(trail, state, metrics)
 
         run, hash_kept = partial(self._run_step, batches=batches), partial(hash_blocks, snapshot.blocks)
@@ -270,6 +270,7 @@ class Worker(Participant):
         """Runs a step once, which replaces the state, and returns its other results."""
         device, count = self._device, len(self._state)
         sent_before, stalled_before_s, began_at = device.sent_bytes(), device.stalled_s(), time.monotonic()
+        self._views.assert_returned()
         results = self._call("step", step, batches)
         self._state = results[:count]
         if self._orders:
@@ -296,7 +297,7 @@ class Worker(Participant):
             return found  # The search is compiled for the first shapes alone.
         else:
             self._agent_link.wait(lambda: None if self._snapshot.in_use else True, generation)
-            self._snapshot.keep(map(device.view, self._state))
+            self._snapshot.keep(self._views.of(self._state))
             self._state = []
             found = NanSearch(self._bundle, device, arguments).run(inspection.gate_times, inspection.metrics)
             if inspection.takes_step == "always" or (inspection.takes_step != "never" and not found):

@@ -1,7 +1,9 @@
 """The objects under one URL. Every request can safely be repeated, so a failed one is, until its patience runs out."""
 
 import contextlib
+import contextvars
 import errno
+import functools
 import math
 import random
 import threading
@@ -26,6 +28,7 @@ from meshcut.storage.cloud.client import (
     client,
     translate,
 )
+from meshcut.system import transfers
 from meshcut.system.threads import in_background
 
 Bytes = bytes | bytearray | memoryview
@@ -84,6 +87,7 @@ class Patience:
                     raise
                 if not delay_s:
                     self.say(str(outage.strerror))
+            transfers.check()
             delay_s = min(2 * delay_s or 0.1, LONGEST_BACKOFF_S)
             time.sleep(random.uniform(delay_s / 2, delay_s))
 
@@ -137,6 +141,7 @@ class _Download:
                 buffer[at : at + count] = held[:count]
             self._held, self.offset, self.consumed = held[count:], self.offset + count, self.consumed + count
             on_progress()
+            transfers.advance(count)
         return stop - offset
 
 
@@ -253,14 +258,17 @@ class Bucket:
                 store = client(self._root, timeout_s)
                 store.put(self._key(name), sent(helper), chunk_size=parts.size, max_concurrency=parts.at_once)
 
-        uploading = in_background(upload, "put")
+        uploading, patience_s = in_background(upload, "put"), TIMEOUT_S
         try:
             self._await_upload(uploading, timeout_s)
+        except transfers.CalledOff:
+            patience_s = 0.0  # The parts on their way may yet make an object, which nobody may ever rely on.
+            raise
         except OSError as error:
             raise (failures[0] if failures else error) from None
         finally:
             is_abandoned.set()  # After Ctrl-C, the content's source is about to be closed.
-            wait([uploading], TIMEOUT_S)
+            wait([uploading], patience_s)
 
     def _await_upload(self, upload: Future[T], timeout_s: float) -> None:
         """Waits for an upload. If its time runs out although it was not silent, the next gets twice as much."""
@@ -271,14 +279,16 @@ class Bucket:
                 self._slowness *= 2
             raise
 
-    def _await(self, transfers: list[Future[T]]) -> list[T]:
+    def _await(self, requests: list[Future[T]]) -> list[T]:
         """Returns the results of other threads' transfers, and reports their progress as the calling thread's."""
         advances = self._advances
-        while wait(transfers, PROGRESS_EVERY_S).not_done:
+        while wait(requests, PROGRESS_EVERY_S).not_done:
             if self.is_sending() or advances != self._advances:
                 advances, self._advanced_at = self._advances, time.monotonic()
                 self.on_progress()
-        return [transfer.result() for transfer in transfers]
+                transfers.advance(0)
+            transfers.check()
+        return [request.result() for request in requests]
 
     def read_into(self, name: str, offset: int, buffer: memoryview, version: Version | None = None) -> int:
         """Fills the buffer from `offset` on, unless the object ends first, and returns the number of bytes read.
@@ -290,7 +300,8 @@ class Bucket:
         share = -(-len(buffer) // threads)
         with ThreadPoolExecutor(threads) as pool:
             starts, read = range(0, len(buffer), share), self._read_in_order
-            counts = self._await([pool.submit(read, name, offset + at, buffer[at:][:share], version) for at in starts])
+            reads = (functools.partial(read, name, offset + at, buffer[at:][:share], version) for at in starts)
+            counts = self._await([pool.submit(contextvars.copy_context().run, each) for each in reads])
         self.on_progress()
         return sum(counts)
 

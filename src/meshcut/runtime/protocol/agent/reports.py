@@ -23,6 +23,8 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         nan_changes={step: changes for step, changes in progress.nan_changes.items() if step <= progress.finished},
         checks=dict(progress.checks.by_step),
         saves=tuple(progress.saves.values()),
+        failed_saves=progress.failed_saves,
+        room=progress.room,
         save_retries=progress.grant.save_retries,
         confirmed=progress.confirmed,
         is_healed=progress.is_healed and not progress.is_refilling,
@@ -42,6 +44,8 @@ def has_news(last: m.Status, status: m.Status, progress: MachineProgress | None)
         if not set(status.slot_offer.copies) <= set(last.slot_offer.copies):
             return True
         status = msgspec.structs.replace(status, slot_offer=last.slot_offer)
+    if not (progress and progress.grant.held_saves):
+        status = msgspec.structs.replace(status, room=last.room)
     if progress and progress.is_whole_mesh:  # It needs no grant for a call.
         status = msgspec.structs.replace(status, call=last.call)
     return last != msgspec.structs.replace(status, batches_until=last.batches_until, batch_hashes=last.batch_hashes)

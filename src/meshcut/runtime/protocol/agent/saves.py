@@ -5,7 +5,7 @@ Saves wait for healing, because after each commit another disk may be lost, and 
 
 import msgspec
 
-from meshcut.commits import Save
+from meshcut.commits import Retained, Save
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.progress import MachineProgress
@@ -20,17 +20,35 @@ class MachineSaves:
         """When the first and the last of the saves failed that have failed in a row on this machine's disk."""
         self._effects = effects
         self._leader = 0
+        self._measured_for: object = None
 
-    def begin(self, progress: MachineProgress, leader: int) -> None:
+    def begin(self, progress: MachineProgress, leader: int, retained: Retained | None) -> None:
         """Starts healing for a generation that the machine has just joined, under this coordinator."""
         self._leader = leader
+        self._measure_room(progress, retained)
         self._heal(progress)
 
+    def follow(self, now: float, progress: MachineProgress, retained: Retained | None) -> None:
+        """Takes a new grant: it leaves the saves that have failed elsewhere, and has a changed room measured."""
+        self._measure_room(progress, retained)
+        for position, step in enumerate(list(progress.copying)):
+            if step in progress.grant.failed_saves and progress.is_copying and not position:
+                self._effects.append(s.CallOff())
+            elif step in progress.grant.failed_saves:
+                self._finish(now, progress, progress.copying.pop(step).called_off(), is_own_fault=False)
+
+    def end(self, progress: MachineProgress) -> None:
+        """Leaves the copying of a generation that has been aborted."""
+        if progress.is_copying:
+            self._effects.append(s.CallOff())
+
     def written(self, now: float, progress: MachineProgress, own: m.SaveReport) -> bool:
-        """Takes a worker's report, and returns whether that finishes the save on this machine."""
+        """Takes a worker's report, and returns whether the leader has to hear of it."""
         if (report := progress.written(own)) is None:
-            return False
+            return bool(own.error)
         is_disk_shared = progress.start.placement is None
+        if report.step in progress.grant.failed_saves and not (report.error or is_disk_shared):
+            report = report.called_off()
         if report.error or is_disk_shared:
             # A shared disk that is full is no fault of this machine's, even if it is the only one that writes.
             self._finish(now, progress, report, bool(report.error) and not (report.is_disk_full and is_disk_shared))
@@ -43,9 +61,9 @@ class MachineSaves:
     def copied(self, now: float, progress: MachineProgress, result: s.Replicated) -> None:
         """Finishes the save that other machines have copied, or have failed to."""
         report = progress.copying.pop(result.save.step)
-        cost_s, progress.is_refilling = report.cost_s + result.cost_s, False
+        cost_s, progress.is_refilling, progress.is_copying = report.cost_s + result.cost_s, False, False
         report = msgspec.structs.replace(report, error=result.error, cost_s=cost_s, room=result.room)
-        self._finish(now, progress, report, result.is_own_fault)
+        self._finish(now, progress, report.called_off() if result.is_called_off else report, result.is_own_fault)
         self._copy_oldest(progress)
 
     def healed(self, now: float, progress: MachineProgress, result: s.Healed, has_steps: bool) -> Fault | None:
@@ -67,7 +85,8 @@ class MachineSaves:
 
     def _finish(self, now: float, progress: MachineProgress, report: m.SaveReport, is_own_fault: bool) -> None:
         """Notes that a save has ended here, and whether this machine's disk made it fail, at whichever stage."""
-        self.failed = (self.failed[0] if self.failed else now, now) if is_own_fault else None
+        if not report.is_called_off:
+            self.failed = (self.failed[0] if self.failed else now, now) if is_own_fault else None
         progress.saves[report.step] = report
 
     def _copy_oldest(self, progress: MachineProgress) -> None:
@@ -76,8 +95,16 @@ class MachineSaves:
             self._heal(progress)
         elif progress.copying and progress.start.placement and not progress.fault:
             report = next(iter(progress.copying.values()))
-            save = Save(progress.generation, report.step)
+            save, progress.is_copying = Save(progress.generation, report.step), True
             self._effects.append(s.Replicate(progress.start.placement, save, report.checksums, self._leader))
+
+    def _measure_room(self, progress: MachineProgress, retained: Retained | None) -> None:
+        """A local disk's room changes when a commit is made or retired, and may be wrong when a save has failed."""
+        grant, placement = progress.grant, progress.start.placement
+        occasion = progress.generation, retained and retained.extent.length, grant.settled, grant.save_retries
+        if placement and retained and occasion != self._measured_for:
+            self._measured_for = occasion
+            self._effects.append(s.MeasureRoom(progress.generation, retained, grant.saves, placement, self._leader))
 
     def _heal(self, progress: MachineProgress) -> None:
         """Starts restoring this machine's copies of the kept commits, unless that is done or under way."""

@@ -71,6 +71,7 @@ class Supply:
         has_new_save = not set(lease.saves) <= set(sent.saves) or lease.save_retries > sent.save_retries
         has_news = lease.run_until > sent.run_until or lease.call > sent.call or lease.repeats != sent.repeats
         has_new_save |= lease.confirm != sent.confirm or not set(lease.keeps) <= set(sent.keeps)
+        has_new_save |= (lease.held_saves, lease.failed_saves) != (sent.held_saves, sent.failed_saves)
         if gained_s >= self._heartbeat_s / 2 or has_news or has_new_save or lease.sets != sent.sets:
             self._sent_lease = lease
             self._effects += [s.ToChild(child.id, lease) for child in self._processes.by_rank.values()]

@@ -106,6 +106,7 @@ class Assignments:
             stepped_in=self._membership.stepped_in,
             unrecorded_bars=self._bars.unrecorded,
             is_crowded=self.is_crowded,
+            is_transferring=self._stalls.is_transferring,
         )
 
     def _assignment_for(

@@ -19,6 +19,8 @@ from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 
 COMMITS_AFTER_A_FULL_DISK = 100
 """For this many, the run keeps no more older commits than it has left. A quota does not show in a disk's free space."""
+FULL_SAVES_TO_REPORT = 2
+"""The first may fail before a machine has given up its surplus copies."""
 
 
 class Commits:
@@ -38,6 +40,8 @@ class Commits:
         self._reported_entry = -1
         self._last_save: m.SaveReport | None = None
         self._frugal_commits = 0
+        self._full_saves = 0
+        """How many saves have found a disk full since a commit was last made or retired."""
 
     @property
     def step(self) -> int | None:
@@ -60,6 +64,16 @@ class Commits:
         return self.log is not None and self.log.has_proposal
 
     @property
+    def is_frugal(self) -> bool:
+        """Whether a disk has lately been full, whatever its free space says. Saves are then written one at a time."""
+        return self._frugal_commits > 0
+
+    @property
+    def is_making_room(self) -> bool:
+        """Whether the log has yet to answer `make_room`."""
+        return self._log_queue.has(s.MakeRoom)
+
+    @property
     def is_reported(self) -> bool:
         """Whether the latest commit is known to have all its copies."""
         return self._unreported is None and not self.awaits_healing
@@ -75,7 +89,7 @@ class Commits:
     def write(self, state: GenerationState, report: m.SaveReport, ranks: int) -> None:
         """Asks the log to commit a save that has succeeded everywhere."""
         self.healed()  # No machine finishes a save before it has.
-        self._last_save = report
+        self._last_save, self._full_saves = report, 0
         checksums = tuple(report.checksums[rank] for rank in range(ranks))
         nans = state.nan_tracker.excess_after(report.step)
         text, data = digest.to_text(report.partial_digest), self.batches.to_commit(report.step)
@@ -121,9 +135,26 @@ class Commits:
         self.awaits_healing, self._unreported = False, None
 
     def make_room(self) -> None:
-        """Gives up an older commit, since a disk is full."""
-        self._frugal_commits = COMMITS_AFTER_A_FULL_DISK
-        self._log_queue.ask(s.MakeRoom())
+        """Gives up a commit that no flag asks for. The one before the latest stays if the latest is in any doubt."""
+        self._log_queue.ask(s.MakeRoom(may_retire_recent=self.is_reported and not self.is_latest_lost))
+
+    def found_disk_full(self) -> None:
+        """Makes room after a save that has failed for lack of it."""
+        self._frugal_commits, self._full_saves = COMMITS_AFTER_A_FULL_DISK, self._full_saves + 1
+        self.make_room()
+
+    def room_made(self, answer: s.RoomMade) -> None:
+        """Takes the log's answer, and says so if the run has come to where it can commit nothing more."""
+        if answer.retired:
+            self.log, self._full_saves = answer.log, 0
+            if answer.log.retained.is_garbage(answer.retired):  # It may be kept for another reason too.
+                self._effects.append(s.Record("retired", {"step": answer.retired.step}))
+        elif self._full_saves == FULL_SAVES_TO_REPORT:
+            reason = (
+                f"no step after {self.step or 0} can be committed, since a disk has no room for a save and no commit "
+                "may make way; free some room, or resume with a smaller --keep. Until then steps go on unsaved"
+            )
+            self._effects.append(s.Record("waiting", {"reason": reason}))
 
     def discard_failed_save(self, state: GenerationState) -> None:
         """Has the files of the save that has just failed deleted. Call it only once that can never be tried again."""

@@ -71,7 +71,10 @@ class Failures:
         may_wait, is_the_jobs = not self._retries.count(Cause.ERROR), fault.cause in (Cause.ERROR, Cause.DATA)
         holders = {rank: one.status.machine for one in self._membership.working for rank in one.ranks}
         has_moved = any(rank == fault.suspect and holders.get(rank, name) != name for rank, name in ran_on.items())
-        if fault.cause in (Cause.MEMORY, Cause.RULE):
+        if fault.cause is Cause.MEMORY and not (self._retries.count(Cause.MEMORY) or self.overrun):
+            self._retries.add(now, fault, step)  # What filled the worker may have ended with it. A fresh one tries.
+            self.save_before = step - 1
+        elif fault.cause in (Cause.MEMORY, Cause.RULE):
             # The step is not tried again. Those before it are replayed and committed, unless this was that very replay.
             is_replay = self.overrun is not None and step > last_step
             self.overrun, last_step = self.overrun or fault.reason, min(step - 1, last_step)

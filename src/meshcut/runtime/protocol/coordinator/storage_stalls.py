@@ -18,6 +18,8 @@ class StorageStalls:
         """That wait as of the last tick, if it had lasted long enough to report."""
         self.disk_stuck_at = float("-inf")
         """When a working machine last reported such a wait for its disk."""
+        self.is_transferring = False
+        """Whether some machine's save, copy or restore was getting further at the last tick."""
         self._lead, self._membership, self._log_queue = lead, membership, log_queue
 
     def has_lasted(self, seconds: float, since: float) -> bool:
@@ -32,6 +34,7 @@ class StorageStalls:
     def watch(self) -> None:
         """Finds the longest wait."""
         lead = self._lead
+        self.is_transferring = any(member.status.is_transferring for member in self._membership.members.values())
         waits = [stall for member in self._membership.working if (stall := member.status.disk_stall)]
         if waits:
             self.disk_stuck_at = lead.now

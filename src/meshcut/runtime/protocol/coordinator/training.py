@@ -109,6 +109,8 @@ class Training:
     ) -> Iterator[Decision]:
         """Records the steps that a working machine's status completes."""
         state.hear(now, member.status)
+        if state.call_off_saves(member.status) and not state.complete_save():
+            yield Tell.WORKING
         if state.confirming.is_answered:
             if error := state.confirming.judge(now):
                 self._record("save_failed", step=self._commits.step, reason=error)
@@ -178,6 +180,8 @@ class Training:
     ) -> Iterator[Decision]:
         """Commits the oldest complete save, and grants more steps."""
         window, commits = state.window, self._commits
+        if self._admit_saves(state):
+            yield Tell.WORKING
         yield from self._grant_set_batches(now, config, state, is_stopping)
         if state.sets.dispute:
             yield Abort(Fault(Cause.ERROR, state.sets.dispute, None, window.finished + 1))
@@ -221,6 +225,7 @@ class Training:
         had_skipped_save = window.has_skipped_save
         if window.extend(now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
             commits.discard_failed_save(state)
+            self._admit_saves(state)
             yield Tell.WORKING
         if self.keeping.is_news and self.interval.has_long_steps:  # Otherwise the next grant is soon enough.
             yield Tell.WORKING
@@ -237,6 +242,11 @@ class Training:
             reason = f"the run goes on without {stuck.status.machine}: {stuck.status.slowdown}"
             stuck.is_set_aside = True
             yield Abort(Fault(Cause.STRAGGLER, reason, min(stuck.ranks)))
+
+    def _admit_saves(self, state: GenerationState) -> bool:
+        statuses = (member.status for member in self._membership.working)
+        rooms = (status.room if status.joined == state.generation else None for status in statuses)
+        return state.ledger.review(self._commits, rooms, self._effects)
 
     def _confirm(self, now: float, state: GenerationState, is_stopping: bool) -> Iterator[Decision]:
         """Has the workers confirm the latest commit if that is due. They keep trying, unless the run is to stop."""
@@ -330,7 +340,7 @@ class Training:
         self._record("save_failed", step=report.step, reason=report.error)
         state.save_error = report.error
         if report.is_disk_full or report.room == 0:
-            self._commits.make_room()
+            self._commits.found_disk_full()
         failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]
         state.settle(now, report.step, is_committed=False)
         is_awaited = is_stopping or state.ends.is_left_after(report.step)
@@ -349,7 +359,8 @@ class Training:
         elif report.step < config.last_step and not is_awaited:
             state.window.save_soon()  # Only its plan ends here. The workers keep the state until the disk takes it.
         else:
-            unsaved = (rank for rank in config.rank_order if rank not in report.checksums)
+            ranks = {rank for member in failed for rank in member.ranks}
+            unsaved = (rank for rank in config.rank_order if rank in ranks and rank not in report.checksums)
             yield Abort(Fault(Cause.STORAGE, report.error, next(unsaved, min(failed[0].ranks) if may_move else None)))
 
     def _reassign(self, member: Member, reason: str) -> Abort:

@@ -5,6 +5,7 @@ not the lines of events.jsonl, which a state machine asks for with the effect `R
 """
 
 from meshcut.runtime.protocol.events.agent import (
+    CallOff,
     ChildExited,
     ChildSaid,
     ChildStarted,
@@ -41,7 +42,7 @@ from meshcut.runtime.protocol.events.agent import (
     ToChild,
     ToCoordinator,
 )
-from meshcut.runtime.protocol.events.common import Effect, Event, Record, Stop, Tick
+from meshcut.runtime.protocol.events.common import Effect, Event, MeasureRoom, Record, RoomMeasured, Stop, Tick
 from meshcut.runtime.protocol.events.coordinator import (
     AgentLost,
     BarsRecorded,

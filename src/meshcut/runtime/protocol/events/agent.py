@@ -116,6 +116,8 @@ class MachineProbed(Event, frozen=True):
     """The time for which a hypervisor has withheld the average core since the last measurement."""
     idle_cores: float = 0.0
     """How many of its cores have been idle since then, on average."""
+    transfers: int = 0
+    """A number that changes whenever a copy of a shard gets further."""
 
 
 class SlotsServed(Event, frozen=True):
@@ -142,6 +144,7 @@ class Replicated(Event, frozen=True):
     """Whether the error is that of this machine's disk."""
     room: int | None = None
     """How many more saves that disk can take, if it says."""
+    is_called_off: bool = False
 
 
 class Refilling(Event, frozen=True):
@@ -260,6 +263,10 @@ class Replicate(Effect, frozen=True):
     checksums: dict[int, int]
     coordinator: int = 0
     """The coordinator to ask for the kept commits, should some have vanished from this machine's disk."""
+
+
+class CallOff(Effect, frozen=True):
+    """Leave the copying that Replicate has begun. That still gets its answer."""
 
 
 class Heal(Effect, frozen=True):

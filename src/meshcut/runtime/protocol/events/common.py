@@ -4,6 +4,9 @@ from typing import Any
 
 import msgspec
 
+from meshcut.commits import Placement, Retained, Save
+from meshcut.runtime.protocol.messages import Room
+
 
 class Event(msgspec.Struct, frozen=True):
     """The base class of things that have happened to a state machine."""
@@ -31,6 +34,31 @@ class Stop(Event, frozen=True):
     """Whether this process has taken the place of one that died, and so may be needed before it has found the run."""
     has_led: bool = False
     """Whether the command's coordinator led, or had only just died as the leader, when the signal came."""
+
+
+class MeasureRoom(Effect, frozen=True):
+    """Measure a disk's room, once the deletions that have been asked for are done. The answer is RoomMeasured.
+
+    A local disk that has little first gives up its surplus copies. It replaces any earlier request.
+    """
+
+    generation: int
+    retained: Retained
+    open_steps: tuple[int, ...]
+    placement: Placement | None = None
+    coordinator: int = 0
+    """The coordinator to ask for the kept commits."""
+
+    @property
+    def open_saves(self) -> list[Save]:
+        return [Save(self.generation, step) for step in self.open_steps]
+
+
+class RoomMeasured(Event, frozen=True):
+    """The answer to MeasureRoom. A second may follow, if room has been made."""
+
+    generation: int
+    room: Room
 
 
 class Record(Effect, frozen=True):

@@ -19,6 +19,7 @@ from meshcut.runtime.protocol.messages.common import (
     Endpoint,
     Message,
     NanChanges,
+    Room,
     SaveReport,
     Start,
     StepMetrics,

@@ -14,6 +14,7 @@ from meshcut.runtime.protocol.messages.common import (
     Endpoint,
     Message,
     NanChanges,
+    Room,
     SaveReport,
     Start,
     StepMetrics,
@@ -99,6 +100,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     slowdown: Slowdown | None = None
     disk_stall: Slowdown | None = None
     """The worst of the slowdowns that are waits for storage. A batch that has been stuck for longer would hide it."""
+    is_transferring: bool = False
+    """Whether a save, a copy or a restore has just got further on this machine."""
     log_extent: LogExtent = LogExtent()
     """How far the commit log is known to have come. It reveals a log that has lost entries."""
     slot_offer: SlotOffer = SlotOffer()
@@ -123,6 +126,10 @@ class Status(Message, frozen=True, omit_defaults=True):
     checks: dict[int, Checks] = {}
     """What they have found in the unacknowledged steps that were repeated or had a self-test."""
     saves: tuple[SaveReport, ...] = ()
+    failed_saves: tuple[int, ...] = ()
+    """The steps whose saves have failed here, even if some worker is still writing."""
+    room: Room | None = None
+    """That of its local disk, once it has been measured."""
     save_retries: int = 0
     """The `Grant.save_retries` that `saves` answer, so that a report of an earlier try is not taken for a new one."""
     confirmed: tuple[int, str] | None = None
@@ -171,6 +178,10 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     confirm: Confirm | None = None
     keeps: tuple[int, ...] = ()
     """The unfinished steps that are to be copied into slots."""
+    held_saves: tuple[int, ...] = ()
+    """The saves that are not to be written yet, since the disks may have room only for those before them."""
+    failed_saves: tuple[int, ...] = ()
+    """The saves that have failed on some machine. The others are to leave them, and report."""
 
 
 class Heirs(msgspec.Struct, frozen=True):
@@ -273,6 +284,8 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     recheck: MakeAgain | None = None
     is_crowded: bool = False
     """Whether the leader has so many machines that any status is to stand in for the next heartbeat."""
+    is_transferring: bool = False
+    """Whether that is so of any machine's status. Whoever waits may be waiting for it, so no deadline runs."""
 
 
 class StandingBy(Message, frozen=True):

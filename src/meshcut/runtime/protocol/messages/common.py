@@ -73,14 +73,30 @@ class SaveReport(msgspec.Struct, frozen=True):
     """The ranks that have written other bits than a repeated step made."""
     has_lost_base: bool = False
     """Whether this save has found the only copy of a committed file damaged."""
+    is_called_off: bool = False
+    """Whether the error only says that the save has failed elsewhere."""
+
+    def called_off(self) -> "SaveReport":
+        """Returns the report of a save that was left unfinished."""
+        return msgspec.structs.replace(self, error=f"The save of step {self.step} was called off.", is_called_off=True)
+
+
+class Room(msgspec.Struct, frozen=True, array_like=True):
+    """How many saves fit on a disk beside the commits that were kept when the log had this length."""
+
+    log_length: int = 0
+    saves: int | None = None
+    """It is None if the disk sets no limit."""
 
 
 def merge_reports(reports: list[SaveReport]) -> SaveReport:
     """Combines the reports of several workers or machines on the same save."""
+    failed = min((report for report in reports if report.error), key=lambda one: one.is_called_off, default=reports[0])
     return SaveReport(
         step=reports[0].step,
         checksums={rank: checksum for report in reports for rank, checksum in report.checksums.items()},
-        error=next((report.error for report in reports if report.error), None),
+        error=failed.error,
+        is_called_off=failed.is_called_off,
         is_disk_full=any(report.is_disk_full for report in reports),
         has_lost_base=any(report.has_lost_base for report in reports),
         room=least_room(*(report.room for report in reports)),

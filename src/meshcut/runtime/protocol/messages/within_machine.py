@@ -48,6 +48,9 @@ class Lease(Message, frozen=True):
     confirm: Confirm | None = None
     keeps: tuple[tuple[int, int], ...] = ()
     """The steps to copy into slots, each with the index of its slot."""
+    held_saves: tuple[int, ...] = ()
+    failed_saves: tuple[int, ...] = ()
+    """These two are the grant's."""
 
 
 class Expect(Message, frozen=True):
@@ -137,6 +140,8 @@ class Heartbeat(Message, frozen=True):
     """Whether a loader's batch is waiting for an observer, which may take as long as it likes."""
     awaits_addition: bool = False
     """Whether a loader's batch is waiting for the command to compile a function for its shapes."""
+    transfers: int = 0
+    """A number that changes whenever a worker's save or restore gets further."""
 
 
 class WantsAddition(Message, frozen=True):

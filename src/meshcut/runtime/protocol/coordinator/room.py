@@ -1,0 +1,76 @@
+"""Gives out the disks' room to the open saves, oldest first, so that no save takes what an earlier one needs.
+
+Each disk has one owner: a local disk its agent, and shared storage the leader. After every commit the owner deletes
+what is garbage, and measures how many saves fit beside the commits that are kept. A save is *held*, in the workers'
+snapshots, until every disk has room for it and for all before it. With `--keep 2` and a disk of three saves:
+
+    kept      room   open
+    10, 20       1   30 is written, and 40 is held
+    20, 30       0   30 is committed and has used that room, so 40 is still held
+    20, 30       1   10 has been deleted and the room measured again, so 40 is written
+
+With more room a save is admitted as it is granted, at no cost. If none fits, commits that no flag asks for make way.
+Failing that the oldest save is tried all the same, since it may be smaller than the last.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+
+from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.coordinator.commits import Commits
+from meshcut.runtime.protocol.coordinator.pacing import MAX_OPEN_QUICK_SAVES, StepWindow
+from meshcut.runtime.protocol.messages import Room
+
+
+class Ledger:
+    """The leader's account of the room in one generation."""
+
+    def __init__(self, generation: int, window: StepWindow, has_local_disks: bool) -> None:
+        self.shared_room: Room | None = None
+        self._generation, self._window, self._has_local_disks = generation, window, has_local_disks
+        self._admitted_until = -1
+        self._log_length = self._made_room_at = -1
+        self._commits_at: deque[int] = deque(maxlen=4 * MAX_OPEN_QUICK_SAVES)
+        """The log's length after each of the latest commits."""
+
+    @property
+    def held(self) -> tuple[int, ...]:
+        """The `Grant.held_saves`."""
+        return tuple(step for step in self._window.saves if step > self._admitted_until)
+
+    def review(self, commits: Commits, local_rooms: Iterable[Room | None], effects: list[s.Effect]) -> bool:
+        """Admits the saves that have room, and returns whether there were any."""
+        if commits.log is None:
+            return False
+        retained, saves = commits.log.retained, self._window.saves
+        if retained.extent.length != self._log_length:
+            self._log_length = retained.extent.length
+            if retained.extent.committed not in self._commits_at:
+                self._commits_at.append(retained.extent.committed)
+            if not self._has_local_disks:
+                effects.append(s.MeasureRoom(self._generation, retained, tuple(saves)))
+        if not self.held:
+            return False
+        rooms = set(local_rooms) if self._has_local_disks else {self.shared_room}
+        fitting = min(*map(self._left_of, rooms), 1 if commits.is_frugal else len(saves))
+        if fitting < 1 and saves[0] > self._admitted_until:
+            fitting = self._is_last_resort(commits, [room for room in rooms if self._left_of(room) < 1])
+        if is_news := fitting >= 1 and saves[int(fitting) - 1] > self._admitted_until:
+            self._admitted_until = saves[int(fitting) - 1]
+        return is_news
+
+    def _left_of(self, room: Room | None) -> float:
+        """Returns how many saves fit now. Each commit since the measurement has taken one, and freed none yet."""
+        if room is None or room.saves is None:
+            return math.inf if room else 0
+        return room.saves - sum(length > room.log_length for length in self._commits_at)
+
+    def _is_last_resort(self, commits: Commits, full: list[Room | None]) -> bool:
+        """Has a commit make way if one can, and returns whether nothing more is to be gained by waiting."""
+        if not all(room and room.log_length >= self._log_length for room in full):
+            return False
+        if self._made_room_at != self._log_length:
+            self._made_room_at = self._log_length
+            commits.make_room()
+        return not commits.is_making_room
