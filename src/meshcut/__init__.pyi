@@ -14,6 +14,7 @@ from .api.opening.run import open as open
 from .api.plan_options import PlanOptions as PlanOptions
 from .api.planning import plan as plan
 from .api.tokenizing import tokenize as tokenize
+from .api.training import StoppedEarly as StoppedEarly
 from .api.training import train as train
 from .commits import Etcd as Etcd
 from .errors import BadInput as BadInput

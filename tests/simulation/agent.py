@@ -61,7 +61,6 @@ class AgentProcess(Process):
         self._connections: dict[int, Connection] = {}
         self._compiled_at: dict[tuple[CoordinatorProcess, str], float] = {}
         self.desk = Desk(self) if self.world.setup.has_caller else None
-        self.transfers = 0
         self.later(0, self.tick)
 
     @property

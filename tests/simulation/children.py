@@ -63,7 +63,7 @@ class ChildProcess(Process):
         """While set, the thread that saves is stopped outside any disk call."""
         self.saver_hung_s = 0.0
         self._saver_alive_at = self._checked_at = self.kernel.now
-        self.progress_counter = self.transfers = 0
+        self.progress_counter = 0
         self._computing = False
         self._serials = itertools.count(1)
         self._additions: set[tuple[int, str]] = set()

@@ -134,7 +134,7 @@ class _Channel:
             copy = self._shards.local_copy(request.save, request.rank)
             if isinstance(request, peers.GetSize):
                 size = copy.size()
-                move_bytes(self._sender.send_s if hasattr(current_process(), "transfers") else 0)
+                move_bytes(self._sender.send_s)
                 return peers.Size(size)
             data = memoryview(bytearray(request.length))
             copy.read_into(request.offset, data)

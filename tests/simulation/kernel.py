@@ -53,6 +53,9 @@ class Clock:
 class Process:
     """A simulated process, which can be paused and killed."""
 
+    transfers = 0
+    """It grows whenever one of its saves, copies or restores gets further."""
+
     def __init__(self, clock: Clock) -> None:
         self.clock, self.kernel = clock, clock.kernel
         self.alive = True

@@ -94,6 +94,7 @@ class SimulatedDisk(FragileDisk):
     def sync(self, file) -> None:
         if self.slow_s:
             sleep(self.slow_s)
+            current_process().transfers += 1
         super().sync(file)
 
     def sync_directory(self, directory) -> None:

@@ -106,6 +106,8 @@ class Run:
         stack.enter_context(self._dialect.opened())
         self._functions = Functions(self._additions)
         self._owed: caller.Step | None = None
+        self._is_exiting = False
+        """Whether SIGTERM has interrupted a request, which then need not wait for machines that are gone."""
         self._checked_job = with_checked_batches(self._job)
         atexit.register(self._close_after)
         stack.callback(atexit.unregister, self._close_after)
@@ -119,7 +121,7 @@ class Run:
                 if self._is_open and not self._is_settled:
                     with contextlib.suppress(MeshcutError):
                         self._take_owed_step()
-                        self._ask(caller.Settle())
+                        self._ask(caller.Settle(is_impatient=self._is_exiting))
             finally:
                 self._turn.release()
         return self._driven.steps_done
@@ -257,8 +259,12 @@ class Run:
 
     def _ask(self, request: caller.Request) -> Answer:
         self._is_settled = False
-        answer = self._driven.ask(request)
-        self._is_settled = True
+        try:
+            answer = self._driven.ask(request)
+        except SystemExit:
+            self._is_exiting = True
+            raise
+        self._is_settled, self._is_exiting = True, False
         return answer
 
     @functools.cached_property

@@ -120,7 +120,7 @@ class DrivenRun:
         return dataclasses.replace(self._result, stopped_by=None)
 
     def _commit_if_possible(self) -> None:
-        replies, idle_s, is_stuck = self._service.ask(Commit()), 0.0, False
+        replies, idle_s, is_stuck = self._service.ask(Commit(is_impatient=True)), 0.0, False
         while idle_s < self.prepared.policy.stall_limit_s:
             began_at = time.monotonic()
             if (reply := self._await(replies)) is not None:

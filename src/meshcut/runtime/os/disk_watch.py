@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 from meshcut.commits import Disk
-from meshcut.system import processes
+from meshcut.system import processes, transfers
 
 T = TypeVar("T")
 
@@ -40,6 +40,7 @@ class DiskTimer:
                 if not is_nested:
                     del self._began_at[thread]
                 self.calls_finished += 1
+                transfers.advance(0)  # A sync that has returned is progress too.
 
         return timed
 

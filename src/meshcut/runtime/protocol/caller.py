@@ -41,9 +41,14 @@ class Call(NamedTuple):
 class Commit(NamedTuple):
     """Asks for a commit of the steps so far."""
 
+    is_impatient: bool = False
+    """Whether the steps and calls before it, for which nobody waits any more, are dropped if machines are missing."""
+
 
 class Settle(NamedTuple):
     """Asks for nothing. It is answered once the run's step is known, and all earlier requests are answered."""
+
+    is_impatient: bool = False
 
 
 Request = Step | Call | Commit | Settle
@@ -70,6 +75,10 @@ class Reply(NamedTuple):
 
 Action = SendOrder | Reply | Wishes
 """What the caller's service must do. Wishes are sent to the leader."""
+
+
+def _is_impatient(request: Request) -> bool:
+    return isinstance(request, Commit | Settle) and request.is_impatient
 
 
 class Caller:
@@ -171,6 +180,8 @@ class Caller:
                 return ""
             case Commit():
                 return self._commit(standing)
+            case Step() | Call() if standing.lacks_machines and any(map(_is_impatient, self._requests)):
+                return "It was dropped, since the mesh is not whole."
             case Step() if self._is_full:
                 return self._commit(standing) or None
         return None

@@ -19,6 +19,7 @@ class Driving:
         self._commits, self._keeping, self._effects = commits, keeping, effects
         self._reported: Standing | None = None
         self._saves_tried = self._saves_confirmed = 0
+        self._lacks_machines = False
         self._doubted: tuple[int, int] | None = None
         """The generation and the wishes that have last cast doubt on the commit."""
         self._failed_save: tuple[int, str] | None = None
@@ -29,7 +30,7 @@ class Driving:
         """Acts on the wishes. `state` is the generation that is running, if one is."""
         if not (wishes := self.wishes):
             return
-        self._keeping.heard = wishes.heard
+        self._keeping.heard, self._lacks_machines = wishes.heard, lacks_machines
         if wishes.last_step < config.last_step:
             yield EndAfter(wishes.last_step)
         if state and wishes.save is not None:
@@ -77,6 +78,7 @@ class Driving:
             saves_confirmed=self._saves_confirmed,
             failed_save=self._failed_save,
             is_storage_stuck=is_storage_stuck,
+            lacks_machines=self._lacks_machines and not state,
             kept_step=self._keeping.kept.save.step if self._keeping.kept else None,
         )
         if standing != self._reported:

@@ -34,6 +34,8 @@ class Keeping:
         self._membership, self._commits, self._interval = membership, commits, interval
         self.is_news = False
         """Whether the agents have yet to be sent it."""
+        self.is_drained = False
+        """Whether a machine waits to leave. That takes a commit in any case, so a rescue costs nothing more."""
         self._may_inherit = False
         self._doubted = 0
         """The latest generation whose state some agent has doubted, whoever led then. It outlives that agent."""
@@ -74,6 +76,14 @@ class Keeping:
         orders = self.partners.orders(self.kept.save) if self.kept.save.generation == lead.generation else {}
         spares = (member for member in self._membership.members.values() if member.likely_ranks)
         return orders | self._supply(lead, ((member, member.likely_ranks) for member in spares))
+
+    def can_rescue(self, lead: Leadership) -> bool:
+        """Returns whether the generation has begun from a kept step, or the machines that are here can begin one so."""
+        if lead.running:
+            return lead.running.start.kept is not None
+        needs, holders = [(one, one.ranks) for one in self._membership.working], self._membership.members.values()
+        steps = () if self._membership.is_short else self._candidates(lead)
+        return any(supply(kept.save, needs, holders) is not None for kept in steps)
 
     def awaits_copies(self, lead: Leadership) -> bool:
         """Returns whether a generation whose workers are ready should wait for machines that are fetching copies."""
@@ -155,4 +165,4 @@ class Keeping:
             return False
         if config.keep_every and (kept.save.step - 1) // config.keep_every > lead.start_step // config.keep_every:
             return False  # It would pass over a step that has to be committed.
-        return steps > 0 and (lead.order is not None or self._interval.is_worth_a_commit(steps))
+        return steps > 0 and (lead.order is not None or self.is_drained or self._interval.is_worth_a_commit(steps))

@@ -16,11 +16,25 @@ Failing that the oldest save is tried all the same, since it may be smaller than
 import math
 from collections import deque
 from collections.abc import Iterable
+from typing import Protocol
 
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.pacing import MAX_OPEN_QUICK_SAVES, StepWindow
 from meshcut.runtime.protocol.messages import Room
+
+
+class Keeper(Protocol):
+    """The leader's view of the commits (see commits.py), as far as the ledger needs it."""
+
+    log: s.LogState | None
+
+    @property
+    def is_frugal(self) -> bool: ...
+
+    @property
+    def is_making_room(self) -> bool: ...
+
+    def make_room(self) -> None: ...
 
 
 class Ledger:
@@ -39,7 +53,7 @@ class Ledger:
         """The `Grant.held_saves`."""
         return tuple(step for step in self._window.saves if step > self._admitted_until)
 
-    def review(self, commits: Commits, local_rooms: Iterable[Room | None], effects: list[s.Effect]) -> bool:
+    def review(self, commits: Keeper, local_rooms: Iterable[Room | None], effects: list[s.Effect]) -> bool:
         """Admits the saves that have room, and returns whether there were any."""
         if commits.log is None:
             return False
@@ -66,7 +80,7 @@ class Ledger:
             return math.inf if room else 0
         return room.saves - sum(length > room.log_length for length in self._commits_at)
 
-    def _is_last_resort(self, commits: Commits, full: list[Room | None]) -> bool:
+    def _is_last_resort(self, commits: Keeper, full: list[Room | None]) -> bool:
         """Has a commit make way if one can, and returns whether nothing more is to be gained by waiting."""
         if not all(room and room.log_length >= self._log_length for room in full):
             return False

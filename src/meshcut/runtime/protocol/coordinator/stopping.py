@@ -18,8 +18,9 @@ The simulator asserts these invariants (tests/simulation/stops.py):
    stop. So a successor finishes what a dead leader began, although nobody has sent it a signal, and no standby
    trains on after a stop that was meant for the leader.
 3. *No needless loss.* While every machine is there or soon back, and the storage works, nothing is left unsaved. But a
-   machine that has copies to hand over is held for only a few seconds while no step runs.
+   machine that has copies to hand over is held for only a few seconds, unless the steps can be had from slots.
 4. *Every wait has a deadline,* so a stop ends. Only a save that is slow and still moves is waited for without one.
+   Behind the deadlines of the single waits there is a last one, for a stop in which nothing at all happens any more.
 """
 
 import enum
@@ -63,7 +64,11 @@ class Stopping:
     ) -> None:
         self._lead, self._membership, self._stalls = lead, membership, stalls
         self._doubts, self._interval, self._failures = training.doubts, training.interval, failures
+        self._keeping = training.keeping
         self._has_given_up = self._is_replacement = False
+        self._position: object = None
+        self._moved_at = lead.now
+        """When the running generation last got further, or was at work."""
         self._ran_at = self._had_machines_at = lead.now
         self._led_at = float("-inf")
         """The latest time at which an agent is known to have heard from another leader."""
@@ -167,12 +172,33 @@ class Stopping:
             self._ran_at = lead.now
         if lead.running or not self._membership.is_short:
             self._had_machines_at = lead.now
-        if not (lead.is_stopping and self._stalls.has_lasted(LIMITS_OF_A_STOP * self._limit_s, lead.told_at)):
+        self._note_movement()
+        self._keeping.is_drained = any(agent in self._membership.members for agent in self._leaving_since)
+        is_stalled = self._stalls.has_lasted(LIMITS_OF_A_STOP * self._limit_s, lead.told_at)
+        if not (lead.is_stopping and (is_stalled or self._stands_still)):
             return
         is_confirmed = lead.running is not None and lead.running.confirming.allows(restarts=False)
         if not (lead.has_last_commit and is_confirmed and self._stalls.is_log_idle):
             what = "check the last commit" if lead.has_last_commit and not is_confirmed else "commit"
-            yield End(f"Could not {what} before stopping: {self._stalls.worst}. Run the same command again to resume.")
+            why = self._stalls.worst or f"nothing has got further for {lead.now - self._moved_at:.0f} s"
+            yield End(f"Could not {what} before stopping: {why}. {_RESUME}")
+        elif self._stands_still:
+            yield End(None)
+
+    def _note_movement(self) -> None:
+        """A step and a request to the log have deadlines of their own."""
+        state = self._lead.running
+        position = state and (state.generation, state.window.finished, state.window.settled)
+        is_stepping = state is not None and state.window.finished < state.window.run_until
+        if position != self._position or is_stepping or self._stalls.is_transferring or self._stalls.is_log_at_work:
+            self._position, self._moved_at = position, self._lead.now
+
+    @property
+    def _stands_still(self) -> bool:
+        """Whether the last deadline has passed. It leaves the others time to end the stop with a better reason."""
+        lead = self._lead
+        limit_s = LIMITS_OF_A_STOP * self._limit_s + 2 * lead.config.timing.slow_s
+        return lead.running is not None and lead.now - max(lead.told_at, self._moved_at) >= limit_s
 
     # What follows.
 
@@ -203,7 +229,8 @@ class Stopping:
         """Whether no generation will start in time. A machine that has copies to hand over cannot wait for long."""
         lead = self._lead
         drain_limit_s = ABSENCE_S + self._interval.step_s  # Workers first finish the kernel that they were in.
-        if self._failures.keep_coming or (self._holds_up_drain and lead.now - self._ran_at >= drain_limit_s):
+        is_drain_due = self._holds_up_drain and lead.now - self._ran_at >= drain_limit_s
+        if self._failures.keep_coming or (is_drain_due and not self._keeping.can_rescue(lead)):
             return True
         is_short = self._membership.is_short and lead.now - max(lead.told_at, self._had_machines_at) >= ABSENCE_S
         return is_short or lead.now - max(lead.told_at, self._ran_at) >= self._limit_s
@@ -223,7 +250,7 @@ class Stopping:
             is_awaited = Party.LEADER in state.ends and not state.ends.is_settled(Party.LEADER)
         else:
             is_awaited = self.is_in_debt
-        if not is_awaited:
+        if not is_awaited or self._stands_still:
             return True
         slowdowns = (member.status.slowdown for member in self._membership.working)
         is_stuck = any(one and one.is_stuck and one.lasted_s >= limit_s for one in slowdowns)
@@ -279,11 +306,14 @@ class Stopping:
     def _delays_drain(self, status: Status) -> bool:
         """Returns whether a machine is kept although the leader has had no signal, since a stop may yet follow.
 
-        With local disks the wait is brief, because handing over the commits matters more than any undone steps.
+        With local disks the wait is brief, because handing over the commits matters more than running steps again.
+        But a kept step would leave with the machine, so that is committed first.
         """
         lead = self._lead
         waited_s = lead.now - self._leaving_since[status.agent]
-        is_brief = lead.config.copies or self._failures.keep_coming or lead.now - self._had_machines_at >= STOP_SKEW_S
+        self._keeping.is_drained = True
+        is_brief = self._failures.keep_coming or lead.now - self._had_machines_at >= STOP_SKEW_S
+        is_brief |= bool(lead.config.copies) and waited_s >= STOP_SKEW_S and not self._keeping.can_rescue(lead)
         if lead.order or lead.has_last_commit or waited_s >= (STOP_SKEW_S if is_brief else self._limit_s):
             return False
         reached = lead.running.window.finished if lead.running else lead.start_step

@@ -7,6 +7,7 @@ commit, and so would wait for ever too. A save that is only slow is always waite
 from meshcut.runtime.protocol.coordinator.leadership import Leadership
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.events import WriteCommit
 from meshcut.runtime.protocol.messages import Slowdown
 
 
@@ -30,6 +31,11 @@ class StorageStalls:
     def is_log_idle(self) -> bool:
         """Whether nothing is being asked of the log."""
         return self._log_queue.idle
+
+    @property
+    def is_log_at_work(self) -> bool:
+        """Whether a commit is being written."""
+        return self._log_queue.has(WriteCommit)
 
     def watch(self) -> None:
         """Finds the longest wait."""
