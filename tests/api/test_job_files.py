@@ -120,10 +120,11 @@ def observe(event):
         print(flush=True)
 try:
     options = {"settings": {"action": sys.argv[1]}, "observers": [observe]}
-    result = meshcut.train("job.py", {"d": 2}, steps=10**9, run_dir="run", **options)
-    print(result.stopped_by, result.committed_step > 0, "jax" in sys.modules)
-except meshcut.MeshcutError as error:
-    print(error.exit_code)
+    meshcut.train("job.py", {"d": 2}, steps=10**9, run_dir="run", **options)
+except meshcut.StoppedEarly as stop:
+    result = stop.result
+    print(*(result.stopped_by, result.committed_step > 0, "jax" in sys.modules) if result else [stop.code])
+    raise
 """
 STUCK = "print(flush=True) or time.sleep(600)"
 
@@ -146,4 +147,5 @@ def test_a_signal_to_the_caller_reaches_the_run_and_leaves_no_process(job, actio
         send(caller.pid, number)
         output, errors = caller.communicate(timeout=60)
     assert output.strip() == printed and (not printed or "Traceback" not in errors), errors
+    assert caller.returncode == (128 + number if printed else -number)
     eventually(lambda: all(map(is_gone, family)), 10)

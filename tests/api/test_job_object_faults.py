@@ -83,7 +83,9 @@ def test_a_stuck_batch_holds_back_no_stop_and_is_not_trained_from_in_silence(tmp
         return np.int32([n])
 
     job = job_of(batch)
-    assert meshcut.train(job, steps=5, commit_every=3, run_dir=tmp_path, observers=[events.append]).stopped_by
+    with pytest.raises(meshcut.StoppedEarly) as stop:
+        meshcut.train(job, steps=5, commit_every=3, run_dir=tmp_path, observers=[events.append])
+    assert stop.value.result.stopped_by
     assert [each["step"] for each in events if each["event"] == "step"] == [1, 2, 3]
     with pytest.raises(meshcut.BadInput, match=r"batch\(3\) was interrupted"):
         meshcut.train(job, steps=5, run_dir=tmp_path)

@@ -54,8 +54,10 @@ def words_of(process):
 def test_a_stop_is_committed_while_an_observer_blocks(tmp_path):
     observe, found = blocking_observer(tmp_path, lambda: os.kill(os.getpid(), signal.SIGTERM))
     flags = {"steps": 10**9, "commit_every": 10**9, "run_dir": tmp_path, "observers": [observe]}
-    result = meshcut.train(holding(lambda _: 0.0, {"x": 1}), **flags)
-    assert result.stopped_by == signal.SIGTERM and found[0] and found[0].step == result.committed_step
+    with pytest.raises(meshcut.StoppedEarly) as stop:
+        meshcut.train(holding(lambda _: 0.0, {"x": 1}), **flags)
+    result = stop.value.result
+    assert stop.value.code == 143 and result.stopped_by == signal.SIGTERM and found[0] and found[0].step == result.committed_step
 
 
 def test_a_coordinator_is_replaced_while_an_observer_blocks(tmp_path):

@@ -97,6 +97,10 @@ class WorkerLease:
         lease = self.current
         return lease is not None and lease.generation == save.generation and save.step not in lease.failed_saves
 
+    def may_try_again(self, save: Save) -> bool:
+        """Returns whether a save could be asked for again, which only that of the last granted step can."""
+        return self.current is not None and (self.current.generation, self.current.run_until) == save
+
     def begin_confirmation(self, now: float, generation: int, step: int) -> Confirm | None:
         """Returns a request to confirm this step's commit, unless it has returned that one before."""
         request = self.current.confirm if self.current and self.allows(now, generation, step) else None

@@ -221,7 +221,7 @@ class Snapshot:
 
     def _is_wanted(self, save: Save) -> bool:
         """An upload that is left may yet land, so it is left only once no other try can have its name."""
-        return self._lease.holds(save.generation) if self._shards.is_remote else self._lease.wants(save)
+        return self._lease.wants(save) or (self._shards.is_remote and self._lease.may_try_again(save))
 
     def _write(self, writer: ShardWriter, save: Save, report: SaveReport) -> None:
         rank, cpu_began_s = writer.rank, self._shards.cpu_s()

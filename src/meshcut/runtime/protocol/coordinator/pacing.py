@@ -42,6 +42,8 @@ KEEPING_SHARE = 0.014
 MOST_EARNED_KEEPS = 2.0
 KEEPING_OVERHEAD_S = 0.0005
 """What the messages about one kept step cost a machine."""
+SLOW_SAVE_S = 2.0
+"""Whoever has been told to leave waits for an earlier save only if that is quicker than this."""
 RETRY_SAVE_AFTER_S = 2.0
 MAX_TRIES_OF_A_SAVE = 4
 """A stop, or a machine that is leaving, gives up on its save when that has failed this often."""
@@ -285,6 +287,13 @@ class StepWindow:
     def ends_with(self, save: int | None) -> bool:
         """Returns whether this step is saved or being saved, and nothing has been granted beyond it."""
         return save == self.run_until and (save in self.saves or save == self.settled)
+
+    def superseded_saves(self, now: float) -> set[int]:
+        """Returns the slow saves that would only put off the one of the last granted step."""
+        began_at = min(self._save_began_at.values(), default=now)
+        if self.run_until not in self.saves or max(self._interval.duration_s, now - began_at) < SLOW_SAVE_S:
+            return set()
+        return {step for step in self.saves[:-1] if step != self._began_with and not self._is_irreplaceable(step)}
 
     def stop_soon(self) -> None:
         """Makes the last granted step the run's last, and saves it."""

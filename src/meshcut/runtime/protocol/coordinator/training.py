@@ -180,7 +180,8 @@ class Training:
     ) -> Iterator[Decision]:
         """Commits the oldest complete save, and grants more steps."""
         window, commits = state.window, self._commits
-        if self._admit_saves(state):
+        is_ending = window.run_until == window.last_step if is_stopping else state.ends.has_leavers
+        if self._admit_saves(state) | (is_ending and state.call_off_superseded(now)):
             yield Tell.WORKING
         yield from self._grant_set_batches(now, config, state, is_stopping)
         if state.sets.dispute:
@@ -337,14 +338,15 @@ class Training:
             self.interval.cost_s = report.cost_s
             self._commits.write(state, report, len(config.rank_order))
             return
-        self._record("save_failed", step=report.step, reason=report.error)
-        state.save_error = report.error
-        if report.is_disk_full or report.room == 0:
-            self._commits.found_disk_full()
+        if not report.is_called_off:
+            self._record("save_failed", step=report.step, reason=report.error)
+            state.save_error = report.error
+            if report.is_disk_full or report.room == 0:
+                self._commits.found_disk_full()
         failed = [self._membership.members[agent] for agent in state.failed_to_save(report.step)]
         state.settle(now, report.step, is_committed=False)
         is_awaited = is_stopping or state.ends.is_left_after(report.step)
-        may_move = config.copies and not is_awaited
+        may_move = config.copies and failed and not is_awaited
         if (is_awaited or state.window.is_wanted(report.step)) and state.window.may_try_again:
             state.window.save_soon()
         elif may_move and (member := self.stragglers.machine_to_leave_out(failed, self._commits.step or 0)):

@@ -181,7 +181,7 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     held_saves: tuple[int, ...] = ()
     """The saves that are not to be written yet, since the disks may have room only for those before them."""
     failed_saves: tuple[int, ...] = ()
-    """The saves that have failed on some machine. The others are to leave them, and report."""
+    """The saves that have failed somewhere, or that a stop will not wait for. Each machine leaves them, and reports."""
 
 
 class Heirs(msgspec.Struct, frozen=True):

@@ -74,7 +74,7 @@ class SaveReport(msgspec.Struct, frozen=True):
     has_lost_base: bool = False
     """Whether this save has found the only copy of a committed file damaged."""
     is_called_off: bool = False
-    """Whether the error only says that the save has failed elsewhere."""
+    """Whether the error only says that the save was no longer wanted."""
 
     def called_off(self) -> "SaveReport":
         """Returns the report of a save that was left unfinished."""
