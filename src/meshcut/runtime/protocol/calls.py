@@ -100,6 +100,8 @@ class Standing(Message, frozen=True):
     is_storage_stuck: bool = False
     kept_step: int | None = None
     """The step that is in slots. A recovery commits it only if `Wishes.heard` has reached it."""
+    lacks_machines: bool = False
+    """Whether no generation runs, and too few machines are there for one."""
 
 
 class OrderArrived(Event, frozen=True):
