@@ -25,6 +25,8 @@ class Failures:
         self._membership, self._commits, self._effects = membership, commits, effects
         self._retries = RetryPolicy()
         self._handled_generation = 0
+        self._refused_at = 0
+        """The furthest step that was refused memory. Each gets one more try, in a fresh worker."""
 
     @property
     def keep_coming(self) -> bool:
@@ -71,9 +73,8 @@ class Failures:
         may_wait, is_the_jobs = not self._retries.count(Cause.ERROR), fault.cause in (Cause.ERROR, Cause.DATA)
         holders = {rank: one.status.machine for one in self._membership.working for rank in one.ranks}
         has_moved = any(rank == fault.suspect and holders.get(rank, name) != name for rank, name in ran_on.items())
-        if fault.cause is Cause.MEMORY and not (self._retries.count(Cause.MEMORY) or self.overrun):
-            self._retries.add(now, fault, step)  # What filled the worker may have ended with it. A fresh one tries.
-            self.save_before = step - 1
+        if fault.cause is Cause.MEMORY and step > self._refused_at and not self.overrun:
+            self._refused_at, self.save_before = step, step - 1  # What filled the worker may have ended with it.
         elif fault.cause in (Cause.MEMORY, Cause.RULE):
             # The step is not tried again. Those before it are replayed and committed, unless this was that very replay.
             is_replay = self.overrun is not None and step > last_step
