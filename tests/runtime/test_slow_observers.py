@@ -57,7 +57,12 @@ def test_a_stop_is_committed_while_an_observer_blocks(tmp_path):
     with pytest.raises(meshcut.StoppedEarly) as stop:
         meshcut.train(holding(lambda _: 0.0, {"x": 1}), **flags)
     result = stop.value.result
-    assert stop.value.code == 143 and result.stopped_by == signal.SIGTERM and found[0] and found[0].step == result.committed_step
+    assert (
+        stop.value.code == 143
+        and result.stopped_by == signal.SIGTERM
+        and found[0]
+        and found[0].step == result.committed_step
+    )
 
 
 def test_a_coordinator_is_replaced_while_an_observer_blocks(tmp_path):

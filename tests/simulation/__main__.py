@@ -21,6 +21,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from tests.simulation.resizing import draw_resizing, play_resizing_seed
+from tests.simulation.room import draw_room, play_room_seed
 from tests.simulation.schedules import (
     STALL_MENU,
     draw,
@@ -57,6 +58,7 @@ BATCH = 50
 KINDS = {
     "usual": (draw, play_seed),
     "stalls": (functools.partial(draw, always=STALL_MENU), play_stall_seed),
+    "room": (draw_room, play_room_seed),
     "lasting": (draw_lasting, play_lasting_seed),
     "crowded": (draw_crowded, play_crowded_seed),
     "compacted": (draw_compacted, play_compacted_seed),

@@ -40,10 +40,13 @@ class Keeper(Protocol):
 class Ledger:
     """The leader's account of the room in one generation."""
 
-    def __init__(self, generation: int, window: StepWindow, has_local_disks: bool) -> None:
+    def __init__(self, generation: int, window: StepWindow, has_local_disks: bool, is_rescue: bool) -> None:
         self.shared_room: Room | None = None
         self._generation, self._window, self._has_local_disks = generation, window, has_local_disks
-        self._admitted_until = -1
+        self._admitted_until = max(window.saves, default=-1) if is_rescue else -1
+        """A rescue's save is not held, since nothing is reported before it, and its failure loses no commit."""
+        self._is_ample = False
+        """Whether the room that was last seen is more than any open saves can take."""
         self._log_length = self._made_room_at = -1
         self._commits_at: deque[int] = deque(maxlen=4 * MAX_OPEN_QUICK_SAVES)
         """The log's length after each of the latest commits."""
@@ -51,7 +54,7 @@ class Ledger:
     @property
     def held(self) -> tuple[int, ...]:
         """The `Grant.held_saves`."""
-        return tuple(step for step in self._window.saves if step > self._admitted_until)
+        return () if self._is_ample else tuple(step for step in self._window.saves if step > self._admitted_until)
 
     def review(self, commits: Keeper, local_rooms: Iterable[Room | None], effects: list[s.Effect]) -> bool:
         """Admits the saves that have room, and returns whether there were any."""
@@ -64,15 +67,14 @@ class Ledger:
                 self._commits_at.append(retained.extent.committed)
             if not self._has_local_disks:
                 effects.append(s.MeasureRoom(self._generation, retained, tuple(saves)))
-        if not self.held:
-            return False
-        rooms = set(local_rooms) if self._has_local_disks else {self.shared_room}
-        fitting = min(*map(self._left_of, rooms), 1 if commits.is_frugal else len(saves))
-        if fitting < 1 and saves[0] > self._admitted_until:
+        held, rooms = self.held, set(local_rooms) if self._has_local_disks else {self.shared_room}
+        fitting = min([*map(self._left_of, rooms), 1 if commits.is_frugal else math.inf])
+        if fitting < 1 and held and held[0] == saves[0]:
             fitting = self._is_last_resort(commits, [room for room in rooms if self._left_of(room) < 1])
-        if is_news := fitting >= 1 and saves[int(fitting) - 1] > self._admitted_until:
-            self._admitted_until = saves[int(fitting) - 1]
-        return is_news
+        admitted = (step for position, step in enumerate(saves) if position < fitting or step not in held)
+        self._admitted_until = max([self._admitted_until, *admitted])
+        self._is_ample = fitting >= 2 * MAX_OPEN_QUICK_SAVES
+        return self.held != held
 
     def _left_of(self, room: Room | None) -> float:
         """Returns how many saves fit now. Each commit since the measurement has taken one, and freed none yet."""
