@@ -22,8 +22,6 @@ MENU = [
     (faults.power_loss, (AgentProcess,)),
     (faults.pause_machine, (AgentProcess,)),
     (faults.stop, (AgentProcess, CoordinatorProcess)),
-    (faults.drain, (AgentProcess,)),
-    (faults.drain, (AgentProcess,)),
     (faults.full_disk, (AgentProcess,)),
 ]
 
@@ -79,7 +77,7 @@ def draw_room(seed: int) -> tuple[Setup, list[Fault]]:
         drain_s=DRAIN_S,
         fill_s=random.choice((None, 0.003)),
     )
-    drawn = random.choices(MENU, k=random.randint(1, 4))
+    drawn = random.choices(MENU + [(faults.drain, (AgentProcess,))] * 2 * bool(setup.copies), k=random.randint(1, 4))
     return setup, [Fault(*each, random.uniform(0.1, 12), random.uniform(2, 20)) for each in drawn]
 
 
