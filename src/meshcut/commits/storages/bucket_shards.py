@@ -21,7 +21,7 @@ from meshcut.commits.shards import shard_file
 from meshcut.commits.shards.reserves import Label
 from meshcut.commits.shards.shards import LocalCopy, Shards
 from meshcut.commits.storages.leases import Leases
-from meshcut.commits.storages.upload_progress import watch_uploads
+from meshcut.commits.storages.upload_progress import cut_uploads, watch_uploads
 from meshcut.storage.cloud.bucket import Bucket, Parts
 from meshcut.storage.cloud.client import Outage
 from meshcut.system import heap, transfers
@@ -42,7 +42,7 @@ class BucketShards(Shards):
         self.ownership = Ownership(run.url, self.store, entries)
         self._leases = leases
         self.store.on_progress = lambda: disk.read_through(lambda: None)
-        self.store.is_sending = watch_uploads()
+        self.store.is_sending, self.store.cut_uploads = watch_uploads(), cut_uploads
 
     def write(self, schema: Schema, save: Save, rank: int, blocks: Sequence[np.ndarray], *more: Any) -> Any:
         write = functools.partial(super().write, schema, save, rank, blocks, *more)

@@ -1,8 +1,10 @@
-"""Tells whether an upload is getting further. obstore does not say, and holds up to 64 MB of one at a time."""
+"""Tells whether an upload is getting further, and cuts one short. obstore can do neither, and holds up to 64 MB."""
 
 import contextlib
 import os
 import re
+import socket
+import struct
 from collections.abc import Callable
 
 from meshcut.rpc import tcp
@@ -26,6 +28,16 @@ def watch_uploads() -> Callable[[], bool]:
         return any(info.acked_bytes > before.get(key, info.acked_bytes) for key, info in found.items())
 
     return is_sending
+
+
+def cut_uploads() -> None:
+    """Breaks each connection on which this process has bytes waiting for a store."""
+    ports = _store_ports()
+    for sock in tcp.own_connections():
+        with contextlib.suppress(OSError):
+            if sock.getpeername()[1] in ports and tcp.tcp_info(sock).unsent_bytes:
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))  # This drops those bytes.
+                sock.shutdown(socket.SHUT_RDWR)
 
 
 def _store_ports() -> set[int]:

@@ -43,6 +43,8 @@ READER_PATIENCE_S = 600.0
 """How long an export, or a reader of weights or tokens, waits for a store that it has reached before."""
 LONGEST_BACKOFF_S = 2.0
 PROGRESS_EVERY_S = 0.5
+CUTTING_S = 1.0
+"""How long the parts of an upload that is called off are cut, as they are sent again. After that they may yet land."""
 FIRST_RANGE_BYTES = 1 << 16
 SKIPPED_BYTES = 1 << 20
 """A reader drops up to this much of a download to get to what it wants, which is quicker than a new request."""
@@ -152,6 +154,7 @@ class Bucket:
         self.url = url
         self.patience = patience or Patience()
         self.parts = Parts()
+        self.cut_uploads: Callable[[], object] = lambda: None
         self.on_progress: Callable[[], object] = lambda: None
         """It is called whenever an upload or a read has got further."""
         self.is_sending: Callable[[], bool] = bool
@@ -262,7 +265,10 @@ class Bucket:
         try:
             self._await_upload(uploading, timeout_s)
         except transfers.CalledOff:
-            patience_s = 0.0  # The parts on their way may yet make an object, which nobody may ever rely on.
+            is_abandoned.set()
+            patience_s, gives_up_at = 0.0, time.monotonic() + CUTTING_S
+            while wait([uploading], 0.02).not_done and time.monotonic() < gives_up_at:
+                self.cut_uploads()
             raise
         except OSError as error:
             raise (failures[0] if failures else error) from None
