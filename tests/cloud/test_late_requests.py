@@ -17,6 +17,7 @@ from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services import log_keeper
 from meshcut.storage.cloud import bucket as buckets
 from meshcut.storage.cloud.client import Outage
+from meshcut.system import transfers
 from meshcut.weights.uploads import Upload
 from tests.commits.support import save_step, small_schema, start_run, write_step
 from tests.commits.test_reuse import Run
@@ -145,3 +146,19 @@ def test_a_user_who_may_only_read_a_bucket_keeps_a_commit_while_reading_it(bucke
     with commits.read_saved(bucket) as reader:
         save_step(log, shards, 2, keep=1)
         reader.verify()
+
+
+def test_an_upload_that_is_called_off_ends_without_its_parts_and_makes_no_object(bucket, proxy):
+    shards, has_begun, may_land = commits.storage_of(bucket).shards(), threading.Event(), threading.Event()
+
+    def hold_the_parts(method, path):
+        if method == "PUT":
+            has_begun.set()
+            may_land.wait()
+
+    proxy.fault = hold_the_parts
+    with contextlib.ExitStack() as stack, pytest.raises(transfers.CalledOff):
+        stack.callback(may_land.set)
+        with transfers.watched(lambda: not has_begun.is_set()):
+            shards.store.put("large", [bytes(8 << 20)] * 12)
+    assert "large" not in shards.store.names()

@@ -5,9 +5,13 @@ import subprocess
 import sys
 from unittest.mock import MagicMock, Mock
 
+import numpy as np
+import pytest
+
 from meshcut.commits import Checkpoint, Commit, SavedLeaf, Schema
 from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.runtime.worker.state_loader import StateLoader
+from meshcut.runtime.worker.views import Views
 from meshcut.sharding import Mesh, Sharding
 
 SCRIPT = """
@@ -49,3 +53,18 @@ def test_a_snapshot_that_has_decayed_is_not_taken_for_its_commit():
     assert loader.load(2, 0, latest) == loader.load(3, 0, latest) == [[2] * 4] and shards.restore.call_count == 1
     snapshot.blocks[0][1] ^= 1
     assert loader.load(4, 0, latest) == [[2] * 4]
+
+
+def test_no_thread_that_copies_a_leaf_is_given_a_view_of_it():
+    """A pool's thread keeps its arguments for a while after its work is done. These keep them for good."""
+    schema = Schema(Mesh.of({"x": 1}), (SavedLeaf("w", (5 << 20,), "int32", Sharding(((),))),))
+    snapshot, kept = Snapshot(schema, Mock(), Mock(), Mock(), Mock(take=queue.Queue.get), Mock()), []
+    snapshot._copiers = Mock(map=lambda work, *given: kept.append(given) or map(work, *given))
+    leaf = np.arange(5 << 20, dtype=np.int32)
+    views = Views(Mock(view=lambda block: np.frombuffer(memoryview(block), np.int32)), are_copies=False)
+    snapshot.keep(views.of([leaf]))
+    views.assert_returned()
+    assert kept and np.array_equal(snapshot.blocks[0], leaf)
+    kept.append(next(views.of([leaf]))[1:])
+    with pytest.raises(AssertionError, match="still held"):
+        views.assert_returned()

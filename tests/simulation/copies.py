@@ -188,7 +188,7 @@ class Copies(CopyService):
     def _tend_room(self, order: s.MeasureRoom) -> None:
         self._cleaning.await_idle()
         is_beginning, self._measured_in = order.generation != self._measured_in, order.generation
-        if room.wants_more(room.measure(self.shards, order), is_beginning):
+        if room.has_less(room.measure(self.shards, order), room.PLENTY_OF_SAVES if is_beginning else room.ENOUGH_SAVES):
             here, others = Machine(self.name, self.location, ()), SimulatedPeers(self.agent.machine)
             with contextlib.suppress(OSError, BadCopy):
                 held = list(held_shards(self.shards, [commit for commit, _ in self._kept_commits()], here, ""))

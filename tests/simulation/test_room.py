@@ -1,8 +1,11 @@
 """Disks of a finite size, and saves that are slow: the run goes on committing, and its stops end."""
 
 import pytest
+from msgspec.structs import replace
 
+from meshcut.runtime.protocol import caller
 from meshcut.runtime.protocol.agent.progress import MachineProgress
+from meshcut.runtime.protocol.calls import Standing
 from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Confirm, Confirmed, Grant, Start
 from tests.simulation.room import limit_disks, play_room_seed, save_bytes, slow_down, strays
@@ -166,3 +169,13 @@ def test_a_stop_ends_although_an_answer_never_comes(end, monkeypatch):
         ENDS[end](world)
         world.run(40)
         assert "Could not commit" in world.outcome(0).error
+
+
+@pytest.mark.parametrize("request_type", [caller.Commit, caller.Settle])
+def test_a_loop_that_is_leaving_does_not_wait_behind_a_step_that_has_no_machines(request_type):
+    loop, standing = caller.Caller(), Standing(0, 2, 21, 21, lacks_machines=True)
+    loop.hear_leader(standing)
+    assert not loop.ask(caller.Step(None))
+    actions = loop.ask(request_type(is_impatient=True)) + loop.hear_leader(replace(standing, saves_confirmed=1))
+    assert [bool(each.error) for each in actions if isinstance(each, caller.Reply)] == [True, False]
+    assert loop.steps_done == 21

@@ -192,7 +192,7 @@ class Peers:
             with self.talk(machine) as channel:
                 channel.send(request)
                 while isinstance(reply := channel.receive(), Working):
-                    pass
+                    transfers.check()
                 expect(reply, Done)
                 return ""
         except BadCopy as fault:

@@ -272,6 +272,8 @@ class Shards:
         The open saves are among those that fit. If this disk has no part of that commit, it returns `least_known`.
         """
         with contextlib.suppress(OSError):
+            if self.is_remote:
+                return None
             open_bytes = sum(map(self._size_of, open_saves))  # It comes first, since those saves are growing.
             if (free := self.store.free_bytes()) is not None:
                 return (free + open_bytes) // size if latest and (size := self._size_of(latest)) else least_known

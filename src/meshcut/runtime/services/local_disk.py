@@ -117,9 +117,7 @@ class LocalDisk:
         self._copies = self._copies or await listen_somewhere(self._network, start)
         self._copies.is_leaving = self._handing_over is not None
         self._healer = Healer(self._copies, self._shards, self._fetch_commits, setup.timing)
-        self._own_room = LocalRoom(
-            self._copies, self._shards, self._cleanup_thread, self._asker.fetch, self._service.feed
-        )
+        self._own_room = LocalRoom(self._copies, self._shards, self._cleanup_thread, self._asker.fetch, self._service)
         self._service.spawn(self._healer.keep_trying())
         self._service.spawn(self._healer.keep_scrubbing())
         self.is_serving.set()
@@ -150,7 +148,7 @@ class LocalDisk:
             case s.CallOff() if self._copying:
                 self._copying.cancel()
             case s.MeasureRoom():
-                self._service.spawn(room.tend(effect, Machine(self._setup.machine, self._address, ())))
+                room.take(effect, Machine(self._setup.machine, self._address, ()))
             case s.Heal():
                 if self._healing:
                     self._healing.cancel()

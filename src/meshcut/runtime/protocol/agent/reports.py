@@ -101,6 +101,8 @@ def slowdowns(
         reason = f"the loader has been making the batch of step {progress.batches_until + 1}"
         reason += ", restarts included," if progress.loader_restarts else ""
         yield m.Slowdown(reason, progress.batch_delay_s(now), is_stuck=True, is_batch=True)
+        if progress.grant.held_saves and progress.measuring_since:
+            yield m.Slowdown("its disk has been making room for a save", now - progress.measuring_since, is_stuck=False)
         if (step := progress.awaited_save) is not None:
             what = "copied to other machines" if step in progress.copying else "saved"
             reason = f"the workers have waited for step {step} to be {what}"

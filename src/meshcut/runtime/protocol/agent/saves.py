@@ -22,15 +22,15 @@ class MachineSaves:
         self._leader = 0
         self._measured_for: object = None
 
-    def begin(self, progress: MachineProgress, leader: int, retained: Retained | None) -> None:
+    def begin(self, now: float, progress: MachineProgress, leader: int, retained: Retained | None) -> None:
         """Starts healing for a generation that the machine has just joined, under this coordinator."""
         self._leader = leader
-        self._measure_room(progress, retained)
+        self._measure_room(now, progress, retained)
         self._heal(progress)
 
     def follow(self, now: float, progress: MachineProgress, retained: Retained | None) -> None:
         """Takes a new grant: it leaves the saves that have failed elsewhere, and has a changed room measured."""
-        self._measure_room(progress, retained)
+        self._measure_room(now, progress, retained)
         for position, step in enumerate(list(progress.copying)):
             if step in progress.grant.failed_saves and progress.is_copying and not position:
                 self._effects.append(s.CallOff())
@@ -98,12 +98,12 @@ class MachineSaves:
             save, progress.is_copying = Save(progress.generation, report.step), True
             self._effects.append(s.Replicate(progress.start.placement, save, report.checksums, self._leader))
 
-    def _measure_room(self, progress: MachineProgress, retained: Retained | None) -> None:
+    def _measure_room(self, now: float, progress: MachineProgress, retained: Retained | None) -> None:
         """A local disk's room changes when a commit is made or retired, and may be wrong when a save has failed."""
         grant, placement = progress.grant, progress.start.placement
         occasion = progress.generation, retained and retained.extent.length, grant.settled, grant.save_retries
         if placement and retained and occasion != self._measured_for:
-            self._measured_for = occasion
+            self._measured_for, progress.measuring_since = occasion, progress.measuring_since or now
             self._effects.append(s.MeasureRoom(progress.generation, retained, grant.saves, placement, self._leader))
 
     def _heal(self, progress: MachineProgress) -> None:

@@ -41,7 +41,7 @@ class Ledger:
     """The leader's account of the room in one generation."""
 
     def __init__(self, generation: int, window: StepWindow, has_local_disks: bool, is_rescue: bool) -> None:
-        self.shared_room: Room | None = None
+        self._shared_room: Room | None = None
         self._generation, self._window, self._has_local_disks = generation, window, has_local_disks
         self._admitted_until = max(window.saves, default=-1) if is_rescue else -1
         """A rescue's save is not held, since nothing is reported before it, and its failure loses no commit."""
@@ -56,6 +56,11 @@ class Ledger:
         """The `Grant.held_saves`."""
         return () if self._is_ample else tuple(step for step in self._window.saves if step > self._admitted_until)
 
+    def hear(self, room: Room) -> None:
+        """Takes a measurement of shared storage, unless a later one has overtaken it."""
+        if self._shared_room is None or room.log_length >= self._shared_room.log_length:
+            self._shared_room = room
+
     def review(self, commits: Keeper, local_rooms: Iterable[Room | None], effects: list[s.Effect]) -> bool:
         """Admits the saves that have room, and returns whether there were any."""
         if commits.log is None:
@@ -67,7 +72,7 @@ class Ledger:
                 self._commits_at.append(retained.extent.committed)
             if not self._has_local_disks:
                 effects.append(s.MeasureRoom(self._generation, retained, tuple(saves)))
-        held, rooms = self.held, set(local_rooms) if self._has_local_disks else {self.shared_room}
+        held, rooms = self.held, set(local_rooms) if self._has_local_disks else {self._shared_room}
         fitting = min([*map(self._left_of, rooms), 1 if commits.is_frugal else math.inf])
         if fitting < 1 and held and held[0] == saves[0]:
             fitting = self._is_last_resort(commits, [room for room in rooms if self._left_of(room) < 1])
