@@ -42,10 +42,8 @@ class Listing:
     def take_garbage(self, retained: Retained) -> list[Save]:
         """Returns the saves that are garbage, and forgets them. Any that stays is found by the next listing."""
         with self._lock:
-            saves, latest, passed_over = self._saves, retained.latest, list[Save]()
-            for before, after in retained.gaps:
-                between = slice(bisect.bisect_right(saves, before), bisect.bisect_left(saves, after))
-                passed_over, saves[between] = passed_over + saves[between], []
+            passed_over = [save for gap in retained.gaps for save in self._take_between(*gap)]
+            saves, latest = self._saves, retained.latest
             recent_from = bisect.bisect_left(saves, retained.oldest) if retained.oldest else 0
             open_from = max(bisect.bisect_right(saves, latest), recent_from) if latest else recent_from
             older, later = saves[:recent_from], saves[open_from:]
@@ -54,6 +52,11 @@ class Listing:
             saves[open_from:] = new + [save for save in later if not retained.is_garbage(save)]
             saves[:recent_from] = [save for save in older if save in retained.protected]  # Milestones stay for good.
             return garbage + passed_over
+
+    def _take_between(self, before: Save, after: Save) -> list[Save]:
+        between = slice(bisect.bisect_right(self._saves, before), bisect.bisect_left(self._saves, after))
+        taken, self._saves[between] = self._saves[between], []
+        return taken
 
 
 def saves_among(names: list[str]) -> list[Save]:
