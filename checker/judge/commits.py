@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from itertools import pairwise
 
 from checker.judge.history import SKEW_S, between, last_resume_time, latest_commit, next_commit_time
 from checker.judge.verdict import Verdict
@@ -62,7 +63,10 @@ def _leaders_while_latest(record: Record, commit: Line) -> int:
     firsts = {event["step"]: event["time"] for event in reversed(others)}
     since = max((time for step, time in firsts.items() if step < commit["step"]), default=firsts[commit["step"]])
     until = min((time for step, time in firsts.items() if step > commit["step"]), default=commit["time"])
-    return len(between(record.events("leading"), since, until))
+    leads = [event["time"] for event in record.events("leading")]
+    earlier = [event for event in record.events("resume") if event["step"] < commit["step"]]
+    # One that has resumed from an earlier step has made this commit itself.
+    return sum(since <= at <= until and not between(earlier, at, end) for at, end in pairwise([*leads, math.inf]))
 
 
 def check_exports(record: Record, verdict: Verdict) -> None:

@@ -249,8 +249,9 @@ RESCUE = [reported(13, 6, entry=9), event(14, "resume", step=6, generation=2)]
         ([reported(10, 4, 7), SUCCESSOR, reported(12, 4, 7), reported(12.5, 4, 7), *RESCUE], False),
         ([reported(10, 4, 7), reported(12, 4, 7), *RESCUE], False),
         ([reported(9, 4, 7), reported(10, 5, 8), SUCCESSOR, reported(12, 4, 7), *RESCUE], False),
+        ([SUCCESSOR, event(11.5, "resume", step=2), reported(12, 4, 7), reported(12.5, 4, 7), *RESCUE], False),
     ],
-    ids=["again", "late", "other entry", "other digest", "twice by one", "no successor", "not the latest"],
+    ids=["again", "late", "other entry", "other digest", "twice by one", "no successor", "not the latest", "its own"],
 )
 def test_only_a_successor_may_report_the_latest_entry_again(lines, is_sound):
     first = [event(1, "leading", host="a", generation=1), reported(2, 2, entry=5)]

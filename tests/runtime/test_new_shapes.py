@@ -1,5 +1,6 @@
 """Batches of any shape, in any order. The workers keep their state, and load a function for each new one."""
 
+import dataclasses
 import signal
 from pathlib import Path
 
@@ -12,8 +13,9 @@ import pytest
 
 import meshcut
 from meshcut.backends import additions
-from meshcut.commits import read_saved
+from meshcut.commits import open_log, read_saved
 from meshcut.compiler.additions import compile_addition
+from meshcut.hardware.target import Target, WorkCosts
 from meshcut.runtime import read_events
 from tests.runtime.commands import eventually, train
 from tests.runtime.ragged_job import build
@@ -69,6 +71,8 @@ def test_floats_have_the_same_digest_through_a_kill_and_a_resume(tmp_path):
 
 
 def test_a_resume_refuses_a_step_that_has_changed_only_for_a_later_shape(tmp_path):
+    tmp_path, fork = tmp_path / "run", tmp_path / "fork"
+
     def command(steps, *flags):
         return train(tmp_path, *flags, steps=steps, mesh="data=1,model=1", job=JOB)
 
@@ -77,10 +81,33 @@ def test_a_resume_refuses_a_step_that_has_changed_only_for_a_later_shape(tmp_pat
             run.result()
     with command(9, "--set", "modulus=5") as run:
         assert "program: the step is not that of the run for a batch with ids [6, 4]" in run.refusal()
+    with train(fork, "--fork-from", tmp_path, "--set", "modulus=5", steps=9, mesh="data=1,model=1", job=JOB) as run:
+        assert run.result()["committed_step"] == 9
+    for mesh in ("data=1,model=1", "data=2,model=1"):
+        with train(tmp_path, "--set", "modulus=5", "--allow-change", "mesh", steps=9, mesh=mesh, job=JOB) as run:
+            assert "program: the step is not that of the run for " in run.refusal()
     with command(5, "--set", "modulus=5", "--allow-change", "program") as run:
         run.result()
     with command(6, "--set", "modulus=5") as run:
         run.result()
+    with train(
+        tmp_path, "--set", "modulus=5", "--allow-change", "mesh", steps=7, mesh="data=2,model=1", job=JOB
+    ) as run:
+        run.result()
+
+
+def test_a_run_is_not_told_to_plan_again_because_a_release_has_other_costs(tmp_path, monkeypatch, capfd, caplog):
+    def take_steps(steps):
+        job = build({"data": 1, "model": 1}, lengths=1)
+        meshcut.train(job, steps=steps, run_dir=tmp_path, workers_per_machine=1)
+
+    earlier = dataclasses.replace(Target.for_machines(1), work_costs=WorkCosts(exact_attention=9))
+    with monkeypatch.context() as meanwhile:
+        meanwhile.setattr(Target, "for_machines", lambda _: earlier)
+        take_steps(1)
+    assert open_log(tmp_path).run.target.work_costs == earlier.work_costs
+    take_steps(2)
+    assert "keeps the plan" not in capfd.readouterr().err + caplog.text
 
 
 AFTER_A_DECLARED_CHANGE = """

@@ -22,12 +22,16 @@ class Reshaper:
     """Knows the types of a job's state and of its first batches, from which those of any other batch follow."""
 
     def __init__(self, job: Job, ignore_constraints: bool, platform: str) -> None:
-        self._job, self._ignore_constraints, self._platform = job, ignore_constraints, platform
+        self.job, self._ignore_constraints, self._platform = job, ignore_constraints, platform
         self._firsts: dict[str, Any] = {}
+
+    def for_job(self, job: Job) -> "Reshaper":
+        """Returns one with the same options for another job."""
+        return Reshaper(job, self._ignore_constraints, self._platform)
 
     def trace(self, name: str) -> TracedFunction:
         """Returns one of the job's functions for other shapes, given the name of the addition."""
-        job, function, state = self._job, own_name(name), self._importer.state
+        job, function, state = self.job, own_name(name), self._importer.state
         batch = with_shapes(self._first_batch(function), shapes_in(name))
         if function == "step":
             with contextlib.nullcontext() if is_first_step(name) else after_first_step():
@@ -59,15 +63,15 @@ class Reshaper:
         return [self._importer.state, self._after_a_step(self._importer.state)]
 
     def _after_a_step(self, state: Any) -> Any:
-        return make_jaxpr(self._job.step, [state, self._first_batch("step")], self._job.mesh, "step").result[0]
+        return make_jaxpr(self.job.step, [state, self._first_batch("step")], self.job.mesh, "step").result[0]
 
     @cached_property
     def _importer(self) -> Importer:
-        return Importer(self._job, self._ignore_constraints, self._platform)
+        return Importer(self.job, self._ignore_constraints, self._platform)
 
     def _first_batch(self, function: str) -> Any:
         if function not in self._firsts:
-            job = self._job
+            job = self.job
             with for_shapes():
                 if function == "step" and job.batch_shapes is not None:
                     self._firsts[function] = jax.tree.map(shape_of, job.batch_shapes)

@@ -35,7 +35,7 @@ from meshcut.job import Job, as_target
 from meshcut.job.saved_leaves import going_on_from
 from meshcut.job.target_devices import on_host
 from meshcut.runtime.config import FetchAddition
-from meshcut.runtime.launch.shape_records import Hashes, Where
+from meshcut.runtime.launch.shape_records import Hashes, Where, first_changed, graph_hash
 from meshcut.runtime.loader.additions import Refusal
 from meshcut.runtime.loader.errands import Errands
 from meshcut.runtime.loader.sets import require_weights
@@ -94,7 +94,7 @@ class PlanAdditions:
             if function.startswith(SET_PREFIX):
                 require_weights(self.bundle, name, self.job.evaluations[function.removeprefix(SET_PREFIX)])
             traced = self._trace(name)
-            if self._earlier(name).graph not in ("", _graph_hash(traced)):
+            if self._earlier(name).graph not in ("", graph_hash(traced)):
                 raise BadInput(
                     "The step is not what it was for these shapes. Undo that, or add --allow-change program."
                 )
@@ -139,7 +139,7 @@ class PlanAdditions:
         with on_host():
             addition, figures, _ = self._as_first_planned(name, traced, title)
         if own_name(name) == "step":
-            hashes = Hashes(_graph_hash(traced), self.bundle.plan_hash[:8], addition.program_hash[:12])
+            hashes = Hashes(graph_hash(traced), self.bundle.plan_hash[:8], addition.program_hash[:12])
             if hashes.has_other_plan_than(self._earlier(name)):
                 raise BadInput(
                     "The step gets another plan than it had for these shapes, and may round differently. "
@@ -181,10 +181,6 @@ class PlanAdditions:
             yield
 
 
-def _graph_hash(traced: TracedFunction) -> str:
-    return traced.fingerprint.digest[:16]
-
-
 def _without_code(addition: Addition, bundle: Bundle) -> Addition:
     """Returns what describes an addition. It shares the leaves of the state with the bundle."""
     each, state = addition.executable, bundle.state
@@ -213,20 +209,9 @@ class Additions:
 
     def find_change(self) -> str | None:
         """Traces the step for all the shapes that are recorded, and describes the first for which it differs."""
-        own, reshapers = self.own, {"": self.own.reshaper}
-        for key, text in own.recorded.items():
-            where = Where.parse(key)
-            with own.tracing():
-                if (part := where._replace(name="").key) not in reshapers:
-                    job = self._job_for(where)
-                    reshapers[part] = Reshaper(job, self._options.ignore_constraints, own.bundle.target.platform)
-                traced = reshapers[part].trace(where.name)
-            if _graph_hash(traced) != Hashes.parse(text).graph:
-                return f"the step is not that of the run for a batch with {other_shapes(own.bundle, where.name)}"
-        return None
-
-    def _job_for(self, part: Where) -> Job:
-        return dataclasses.replace(self._job.with_shapes_of(part.first), mesh=dict(part.mesh or self._job.mesh))
+        with self.own.tracing():
+            name = first_changed(self.own.recorded, self.own.reshaper)
+        return name and f"the step is not that of the run for a batch with {other_shapes(self.own.bundle, name)}"
 
     @contextlib.contextmanager
     def served(self, plans: OtherPlans, secret: rpc.Secret, errands: Errands) -> Iterator[rpc.Address]:
@@ -268,7 +253,7 @@ class Additions:
             bundle = msgspec.msgpack.decode(encoded, type=Bundle)
             first = max(number for number in (0, *self._job.shape_changes) if number <= plan.after)
             with self.own.tracing():
-                job = self._job_for(part := Where("", first, plan.mesh))
+                job = (part := Where("", first, plan.mesh)).of(self._job)
                 assert plan.stored
                 if not compiler.is_plan_for(plan.stored.plan_file, job, self._options.ignore_constraints):
                     raise DoesNotFit(

@@ -5,9 +5,14 @@
 'step//8x4 [2000, {"data": 2}]'  "77b1… c4e9… 18f2…"     for the shapes from batch 2000 on, or for another mesh
 """
 
+import dataclasses
 import json
 from collections.abc import Mapping
 from typing import NamedTuple
+
+from meshcut.frontend.function import TracedFunction
+from meshcut.frontend.reshaping import Reshaper
+from meshcut.job import Job
 
 
 class Where(NamedTuple):
@@ -27,6 +32,10 @@ class Where(NamedTuple):
     @property
     def key(self) -> str:
         return self.name if self.mesh is None else f"{self.name} {json.dumps([self.first, dict(self.mesh)])}"
+
+    def of(self, job: Job) -> Job:
+        """Returns the job as this part of the run has it."""
+        return dataclasses.replace(job.with_shapes_of(self.first), mesh=dict(self.mesh or job.mesh))
 
 
 class Hashes(NamedTuple):
@@ -52,3 +61,19 @@ class Hashes(NamedTuple):
 def without_plans(steps: Mapping[str, str]) -> dict[str, str]:
     """Returns the records of a run that may plan anew."""
     return {key: Hashes(Hashes.parse(text).graph).text for key, text in steps.items()}
+
+
+def graph_hash(traced: TracedFunction) -> str:
+    return traced.fingerprint.digest[:16]
+
+
+def first_changed(steps: Mapping[str, str], own: Reshaper) -> str | None:
+    """Traces the step for all the shapes that are recorded, and returns the name of the first for which it differs."""
+    reshapers = {"": own}
+    for key, text in steps.items():
+        where = Where.parse(key)
+        if (part := where._replace(name="").key) not in reshapers:
+            reshapers[part] = own.for_job(where.of(own.job))
+        if graph_hash(reshapers[part].trace(where.name)) != Hashes.parse(text).graph:
+            return where.name
+    return None
