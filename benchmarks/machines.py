@@ -111,7 +111,8 @@ class Machine:
     def flags(self, folder: Path) -> list[str]:
         """Returns the flags that every command takes."""
         args = self.args
-        return ["--secret-file", args.secret_file, "--run-dir", str(folder / "run"), "--machine", f"machine{args.me}"]
+        names = "--machine", f"machine{args.me}", "--failure-domain", f"machine{args.me}"
+        return ["--secret-file", args.secret_file, "--run-dir", str(folder / "run"), *names]
 
     def worker_flags(self) -> list[str]:
         return ["--coordinators", f"{self.address}:{self.args.port + 1}", "--workers", str(self.args.workers)]

@@ -51,7 +51,7 @@ def commands(args: argparse.Namespace) -> list[list[str]]:
     meshcut, secret = shlex.split(args.meshcut), ["--secret-file", str(args.secret_file.resolve())]
     leader, etcd = (f"{socket.gethostbyname(args.hosts[0])}:{args.port + offset}" for offset in (0, 1))
     common = [*secret, "--run-dir", "run", "--machine", f"m{args.me}", "--coordinators", leader]
-    common += ["--workers", str(args.workers)]
+    common += ["--workers", str(args.workers), "--failure-domain", f"m{args.me}"]
     if args.me:
         return [[*meshcut, "agent", *common]]
     working = len(args.hosts) - args.spares

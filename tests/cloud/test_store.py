@@ -8,6 +8,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 from unittest.mock import Mock
 
 import numpy as np
@@ -16,6 +17,7 @@ import pytest
 from checker.lab.bucket import KEY_ID
 from meshcut import commits
 from meshcut.commits.storages import leases
+from meshcut.commits.storages.bucket import BucketStorage
 from meshcut.diagnose.doctor.machine import examine_bucket
 from meshcut.errors import BadInput
 from meshcut.runtime import read_events
@@ -403,3 +405,23 @@ def test_a_large_history_is_uploaded_as_often_as_a_small_one(bucket, tmp_path):
     history.append([encode_event("note", {"text": f"{number}" * 1000}) for number in range(1000)])
     history._keep_uploading(str(tmp_path), Mock(wait=lambda seconds: waits.append(seconds) or True), Mock())
     assert waits == [1.0]
+
+
+def test_a_rule_for_large_objects_is_seen_on_a_saves_largest_shard(bucket, monkeypatch):
+    shards, save = (storage := commits.storage_of(bucket)).shards(), commits.Save(1, 2)
+    for rank, size in enumerate((10, 2000, 10)):
+        shards.put(save, rank, [bytes(size)])
+    monkeypatch.setattr(Bucket, "expiry", lambda store, name: "21 Dec 2035" if store.size(name) > 1000 else None)
+    storage.refuse_if_expiring()
+    with pytest.raises(BadInput, match=r"lifecycle rule.*21 Dec 2035"):
+        storage.refuse_if_expiring(save)
+
+
+@pytest.mark.parametrize("url", ["az://lab/run", "gs://lab/run"])
+def test_a_store_that_does_not_show_its_rules_needs_the_users_word(url, monkeypatch):
+    monkeypatch.setattr("meshcut.commits.storages.bucket.Bucket", mock.MagicMock())  # Nothing is sent anywhere.
+    (storage := BucketStorage(url))._bucket.expiry.return_value = None
+    with pytest.raises(BadInput, match="MESHCUT_NO_LIFECYCLE_RULES=1"):
+        storage.refuse_if_expiring()
+    monkeypatch.setenv("MESHCUT_NO_LIFECYCLE_RULES", "1")
+    storage.refuse_if_expiring()

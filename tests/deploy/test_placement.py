@@ -1,8 +1,15 @@
 """Where the members of etcd and the copies go, and when a disk may go."""
 
-import pytest
+import dataclasses
+from unittest import mock
 
+import pytest
+from msgspec.structs import replace
+
+from meshcut.commits import LogExtent
+from meshcut.commits.log.local_copy import JUMP
 from meshcut.commits.replication import sites as agents
+from meshcut.deploy.ssh import launch
 from meshcut.deploy.ssh.holdings import Holding, MemberDisk
 from meshcut.deploy.ssh.hosts import Host
 from meshcut.deploy.ssh.placement import LogSites, Member
@@ -104,3 +111,33 @@ def test_a_disk_that_holds_a_member_of_etcd_is_still_needed(member_on, keeps, tm
     departure = Departure("n2", effects := [])
     departure.answered(0.0, s.HandedOver(0, "", etcd_on_disk(str(tmp_path / "n2" / "run"))))
     assert effects[-1].fields["keep_disk"] is keeps and ("etcd" in effects[-1].fields["reason"]) is keeps
+
+
+def test_virtual_machines_are_one_domain_until_they_declare_their_own(tmp_path, monkeypatch):
+    def site(name, declared=None, is_virtual=True):
+        monkeypatch.setattr(agents.socket, "gethostname", lambda: name)
+        monkeypatch.setattr(agents, "drive_of", lambda _: f"kernel of {name}:1")
+        monkeypatch.setattr(agents, "is_virtual_machine", lambda: is_virtual)
+        return domains.Site(name, agents.claimed_domain(declared, tmp_path / name, name, False), name)
+
+    monkeypatch.setattr(agents, "medium_of", lambda _: Medium.LOCAL_DISK)
+    guests, others = [site("vm1"), site("vm2")], [site("vm3", "host"), site("metal", is_virtual=False)]
+    assert domains.counted_domains([*guests, *others], 2) == ["vm1", "vm1", "host", "metal"]
+    assert "vm1, vm2 are virtual machines" in domains.explain_lack(guests, 2)
+    hosts = {Host(name, None, (), ""): mock.Mock(is_virtual=True, boot=name) for name in "ab"}
+    with pytest.raises(BadInput, match="a, b are virtual machines"):
+        launch._refuse_unknown_hypervisors(mock.Mock(facts=hosts))
+
+
+def with_two_clusters(names, seen=0):
+    """a and b have the data of a cluster that was given up for one on c, d and e."""
+    new = {name: replace(disk(name, "cde"), history=8) for name in "cde"}
+    return dataclasses.replace(sites(names, WHOLE | new, noted="cde"), seen=LogExtent(seen))
+
+
+@pytest.mark.parametrize("seen", [0, 2 * JUMP + 9], ids=["a note of 0.3.0", "a note with the log's extent"])
+def test_the_members_of_a_cluster_that_was_given_up_are_passed_over(seen):
+    assert [each.name for each in with_two_clusters("abde", seen).disks] == ["d", "e"]
+    assert [each.name for each in with_two_clusters("abc", seen).disks] == ["c"]
+    with pytest.raises(BadInput, match="Too few"):
+        with_two_clusters("abf", seen).choose(False, True)

@@ -8,6 +8,8 @@ import pytest
 from safetensors.numpy import load_file
 
 import meshcut as api
+from meshcut import commits
+from meshcut.commits.replication.survivors import Survivors
 from meshcut.deploy.roles import MESHCUT, is_listening
 from meshcut.errors import BadInput
 from meshcut.rpc import Secret
@@ -100,3 +102,30 @@ def test_a_run_that_was_started_by_hand_goes_on_without_its_leader_and_etcd(tmp_
             digest, resumed = run_on("two", "three", cluster, 8)
     with train(tmp_path / "undisturbed", "--workers-per-machine", 1, mesh=mesh, steps=8) as run:
         assert resumed == [4] and run.result()["state_digest"] == digest
+
+
+@needs_etcd
+def test_the_copies_know_of_a_spare_as_it_joins_and_forget_a_machine_only_once_it_is_drained(tmp_path):
+    Secret.read_or_create(secret := tmp_path / "secret")
+    address = f"127.0.0.1:{free_ports(1)}"
+
+    def flags(name):
+        return "--secret-file", secret, "--workers", 1, "--machine", name, "--failure-domain", name
+
+    def agent(name):
+        return stack.enter_context(Command("agent", "--coordinators", address, *flags(name), run_dir=tmp_path / name))
+
+    def known_to(name):
+        log = Survivors(commits.storage_of(tmp_path / name, cluster.settings(0)), None).open_log()
+        return {machine.name for machine in log.roster.machines}
+
+    with TrialCluster(tmp_path / "etcd", size=1) as cluster, contextlib.ExitStack() as stack:
+        etcd = *cluster.settings(0).flags.split(), "--etcd-name", "run", "--listen", address, "--commit-every", 10**6
+        stack.enter_context(train(tmp_path / "a", *etcd, *flags("a"), mesh="data=2,model=1", steps=10**9))
+        agent("b")
+        eventually(lambda: known_to("b") == {"a", "b"})
+        silent, drained = agent("c"), agent("d")
+        eventually(lambda: known_to("b") == known_to("c") == {"a", "b", "c", "d"})
+        silent.kill_all()
+        drained.process.terminate()
+        eventually(lambda: known_to("b") == {"a", "b", "c"})

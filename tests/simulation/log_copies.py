@@ -3,6 +3,7 @@
 etcd is a dictionary, and a request is a call. Each machine's copy is a real database in a directory of its own.
 """
 
+import asyncio
 import contextlib
 import shutil
 import sqlite3
@@ -12,9 +13,11 @@ from pathlib import Path
 from meshcut import rpc
 from meshcut.commits import Etcd, LogUnavailable, Machine, Placement, Shards
 from meshcut.commits.log.local_copy import FILE_NAME, GetLog, KeepLog
+from meshcut.commits.replication import restoration
 from meshcut.commits.replication.log_copier import LogCopier
 from meshcut.commits.replication.survivors import Known, Survivors
 from meshcut.commits.storages.directories import LocalDisks
+from tests.commits.support import run_of, small_schema
 
 SECRET = rpc.Secret.generate()
 
@@ -213,3 +216,30 @@ class Leader:
         for host in set(self.working) & set(self.network.reached):
             host.shards.note_log_extent(self.log.extent)
         return commit
+
+
+class Story:
+    """Machines in three racks, for a history that is written out."""
+
+    def __init__(self, root):
+        self.a, self.b, self.c = self.hosts = [Host(name, at, root / name) for at, name in enumerate("abc", 1)]
+        self.network, self.storage = Network(self.hosts, 0), Disks(root / "desk", MemoryEtcd())
+        (log := Leader(self.storage, self.network).log).record_run(run_of(small_schema()))
+        self.run = log.run_id
+
+    def only(self, *up):
+        for host in self.hosts:
+            host.is_up = host in up
+
+    def train(self, commits, *working):
+        async def train():
+            await (leader := Leader(self.storage, self.network)).enroll()
+            await leader.place(working)
+            return [await leader.commit() for _ in range(commits)]
+
+        self.only(*working)
+        return asyncio.run(train())
+
+    def restore(self, *listed, step=None, cluster=None):
+        self.storage = Disks(listed[0].path, cluster or MemoryEtcd())
+        return restoration.restore(self.storage, Asking(self.storage, self.network, listed, Known(self.run)), step)

@@ -1,6 +1,5 @@
 """No order of losses and returns takes a confirmed commit from a log in etcd, and each safeguard is needed for that."""
 
-import asyncio
 import functools
 import sqlite3
 
@@ -14,8 +13,7 @@ from meshcut.commits.records import Roster
 from meshcut.commits.replication import restoration
 from meshcut.commits.replication.log_copier import LogCopier
 from meshcut.commits.replication.survivors import Known, Survivors
-from tests.commits.support import run_of, small_schema
-from tests.simulation.log_copies import Asking, Disks, Host, Killed, Leader, MemoryEtcd, Network
+from tests.simulation.log_copies import Disks, Killed, MemoryEtcd, Story
 from tests.simulation.log_worlds import Broken, run_world
 
 SEEDS = 100
@@ -93,33 +91,6 @@ def test_each_mistake_is_found(mistake, tmp_path, monkeypatch):
     with pytest.raises(Broken, match=f"^({promise})"):
         for seed in range(SEEDS):
             run_world(seed, tmp_path)
-
-
-class Story:
-    """Machines in three racks, for a history that is written out."""
-
-    def __init__(self, root):
-        self.a, self.b, self.c = self.hosts = [Host(name, at, root / name) for at, name in enumerate("abc", 1)]
-        self.network, self.storage = Network(self.hosts, 0), Disks(root / "desk", MemoryEtcd())
-        (log := Leader(self.storage, self.network).log).record_run(run_of(small_schema()))
-        self.run = log.run_id
-
-    def only(self, *up):
-        for host in self.hosts:
-            host.is_up = host in up
-
-    def train(self, commits, *working):
-        async def train():
-            await (leader := Leader(self.storage, self.network)).enroll()
-            await leader.place(working)
-            return [await leader.commit() for _ in range(commits)]
-
-        self.only(*working)
-        return asyncio.run(train())
-
-    def restore(self, *listed, step=None, cluster=None):
-        self.storage = Disks(listed[0].path, cluster or MemoryEtcd())
-        return restoration.restore(self.storage, Asking(self.storage, self.network, listed, Known(self.run)), step)
 
 
 def test_two_restorations_that_know_nothing_of_each_other_share_no_name_and_the_later_one_stands(tmp_path):

@@ -148,7 +148,9 @@ def submit(flags: SubmitFlags) -> None:
 
 
 def _with_slurm(flags: SubmitFlags) -> None:
-    if flags.has("--etcd") or remembered_etcd(flags.run_dir):
+    if not flags.has("--etcd") and (etcd := remembered_etcd(flags.run_dir)):  # A node's own disk may not know it.
+        flags.arguments = [*flags.arguments, *etcd.arguments, "--etcd-name", etcd.name]
+    if flags.has("--etcd"):
         queueing.check_for_local_disks(flags.secret_file, flags.sbatch or ())
     if not flags.dry_run:
         queueing.refuse_if_queued(flags.run_dir)
@@ -263,6 +265,10 @@ def _plan(
     planned = msgspec.msgpack.decode(encoded, type=Planned)
     if parent := planned.parent:  # The later flag counts.
         arguments += ["--fork-from", f"{parent.run_dir}@{parent.save.step}"]
+    if planned.inherited.min_workers and not flags.has("--min-workers"):
+        arguments += ["--min-workers", str(planned.inherited.min_workers)]
+    if planned.inherited.uses_gpus and not flags.has("--stand-in"):
+        uses_gpus, engine = True, "jax"
     workers, arguments = Mesh.of(figures["mesh"]).size, [*arguments, *more]
     copies = Policy().choosing(storage_choices(arguments)).copies if flag_value(arguments, "--etcd") else 1
     run = Submission(

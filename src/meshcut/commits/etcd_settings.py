@@ -57,10 +57,15 @@ class Etcd(msgspec.Struct, frozen=True, omit_defaults=True):
         return Etcd.of(endpoints.split(","), name, credentials or (None if is_plain else secret_file))
 
     @property
-    def flags(self) -> str:
-        """The flags with which a command reaches this cluster."""
+    def arguments(self) -> list[str]:
+        """The arguments with which a command reaches this cluster."""
         credentials = self.secret_file or (self.ca_file and os.path.dirname(self.ca_file))
-        return f"--etcd {','.join(self.endpoints)}" + (f" --etcd-tls {credentials}" if credentials else "")
+        return ["--etcd", ",".join(self.endpoints), *(["--etcd-tls", credentials] if credentials else [])]
+
+    @property
+    def flags(self) -> str:
+        """The same, for a message."""
+        return " ".join(self.arguments)
 
 
 def default_etcd_name(run_dir: str | Path) -> str:

@@ -30,6 +30,7 @@ from meshcut.project.submitted import SubmittedCode, submitted_code
 from meshcut.runtime.config import ADMISSION
 from meshcut.runtime.launch.beginning import find_beginning
 from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.protocol.policy import Policy
 from meshcut.storage import carried
 from meshcut.storage.kinds import bucket_url, is_rehearsal
 
@@ -41,11 +42,19 @@ _SUBMISSION_FILE = "submission"
 _PERMISSION_FILE = "allowed-at"
 
 
+class Inherited(msgspec.Struct, frozen=True):
+    """What a run remembers from its earlier commands, as far as that decides which machines to ask for."""
+
+    min_workers: int | None = None
+    uses_gpus: bool = False
+
+
 class Planned(msgspec.Struct, frozen=True):
     """What a trial has run, and what the run must therefore begin with."""
 
     code: SubmittedCode
     parent: Parent | None
+    inherited: Inherited
 
 
 class Mandate(msgspec.Struct):
@@ -64,6 +73,7 @@ class Mandate(msgspec.Struct):
     progress_path: str = ""
     """Where the command keeps its `Progress`, which so outlives a command that is killed."""
     parent: Parent | None = None
+    inherited: Inherited = Inherited()
     progress: Progress = msgspec.field(default_factory=Progress)
 
     def offer(self) -> dict[str, str]:
@@ -76,7 +86,11 @@ class Mandate(msgspec.Struct):
         return msgspec.json.decode(os.environ.pop(MANDATE_VARIABLE, "{}"), type=Mandate)
 
     def for_trial(self, training: Training, cluster: Cluster) -> Training:
-        """Fixes the commit at which a new fork begins, since its parent may go on while the job waits."""
+        """Notes what the run remembers, and fixes the commit at which a fork begins, since its parent may go on."""
+        with contextlib.suppress(MeshcutError):  # The trial itself reports a run that cannot be opened.
+            cluster.check_storage(training.run_dir)
+            if self.code_path and (run := cluster.storage(training.run_dir).open_log().run):
+                self.inherited = Inherited(Policy.of(run).min_workers, run.target.platform == "cuda")
         if self.code_path and training.origin and (parent := _parent_of_new_fork(training, cluster)):
             self.parent = parent
             return dataclasses.replace(training, origin=training.origin._replace(step=parent.save.step))
@@ -145,7 +159,7 @@ class Mandate(msgspec.Struct):
         if self.code_path:
             planned = SubmittedCode.of(code, _name_of(self.parent) if self.parent else "")
             planned = replace(planned, compiled=carried.pack())
-            Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent)))
+            Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent, self.inherited)))
         return code
 
     def observe(self, event: dict[str, Any]) -> None:

@@ -7,6 +7,7 @@ command starts sees it too.
 import contextlib
 import ctypes
 import enum
+import glob
 import os
 import re
 from pathlib import Path
@@ -142,6 +143,15 @@ def drive_of(path: str | Path) -> str:
     with contextlib.suppress(OSError):
         return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}:{_nearest(path).stat().st_dev}"
     return ""
+
+
+def is_virtual_machine() -> bool:
+    """Returns whether a hypervisor runs this kernel. Its disks may then be on the same drive as another guest's."""
+    with contextlib.suppress(OSError):
+        if re.search(r"^flags\s*:.* hypervisor\b", Path("/proc/cpuinfo").read_text(), re.MULTILINE):
+            return True
+    virtual_devices = "/sys/bus/virtio/devices/*", "/sys/bus/xen/devices/*", "/sys/bus/vmbus/devices/*"
+    return any(map(glob.glob, virtual_devices))  # Only x86 has that flag.
 
 
 def _nearest(path: str | Path) -> Path:

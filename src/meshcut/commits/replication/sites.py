@@ -11,11 +11,13 @@ from meshcut.commits.disk import Disk, publish
 from meshcut.commits.etcd_settings import remembered_etcd
 from meshcut.commits.shards.shards import Shards
 from meshcut.errors import MeshcutError
-from meshcut.storage.kinds import Medium, drive_of, medium_of
+from meshcut.storage.kinds import Medium, drive_of, is_virtual_machine, medium_of
 
 DIRECTORY_ID_FILE = "directory-id"
 ON_DRIVE = "\0"
 """In an agent's account of its domain, this parts its host's name from its drive's. No flag can hold it."""
+VIRTUAL = "virtual "
+"""This begins the name of a virtual machine's drive, which does not tell what that is kept on."""
 
 
 def default_failure_domain(run_dir: str | Path, machine: str, is_rehearsal: bool) -> str:
@@ -32,7 +34,9 @@ def claimed_domain(declared: str | None, run_dir: str | Path, machine: str, is_r
     """Returns what an agent tells the leader. A host's name comes with its drive, which containers may share."""
     domain = declared or default_failure_domain(run_dir, machine, is_rehearsal)
     is_hosts = domain and not (declared or is_rehearsal)
-    return f"{domain}{ON_DRIVE}{drive_of(Path(run_dir, 'shards'))}" if is_hosts else domain
+    return (
+        f"{domain}{ON_DRIVE}{VIRTUAL * is_virtual_machine()}{drive_of(Path(run_dir, 'shards'))}" if is_hosts else domain
+    )
 
 
 def has_local_copies(run_dir: str | Path) -> bool:

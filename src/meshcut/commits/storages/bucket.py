@@ -6,6 +6,7 @@ The log needs only that the store refuses to create an object which exists, so t
 import contextlib
 import functools
 import math
+import os
 import secrets
 import time
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ from contextlib import AbstractContextManager
 from meshcut.commits.disk import Disk
 from meshcut.commits.failures import LogUnavailable
 from meshcut.commits.log.files import entry_name, last_entry
+from meshcut.commits.records import Save
 from meshcut.commits.shards.shards import Shards
 from meshcut.commits.storages.bucket_shards import BucketShards
 from meshcut.commits.storages.interface import Pin, Say, Storage
@@ -22,6 +24,10 @@ from meshcut.commits.storages.leases import Leases
 from meshcut.errors import BadInput
 from meshcut.storage.cloud.bucket import READER_PATIENCE_S, Bucket
 from meshcut.storage.kinds import HOW_TO_REHEARSE
+
+# It is the user's word that no lifecycle rule deletes a run at Google or Azure. It is unset because only Amazon's
+# header is known to tell of every rule. Set it once you have looked at the rules (journal/what-cannot-be-seen.md).
+NO_RULES_VARIABLE = "MESHCUT_NO_LIFECYCLE_RULES"
 
 
 class BucketLog:
@@ -84,12 +90,23 @@ class BucketStorage(Storage):
         with self._bucket.first_contact():
             self._bucket.names()
 
-    def refuse_if_expiring(self) -> None:
-        name = f"shards/.trial-{secrets.token_hex(8)}"
-        with self._bucket.first_contact():
-            self._bucket.write(name, b"trial")
-            day = self._bucket.expiry(name)
-            self._bucket.delete(name)
+    def refuse_if_expiring(self, save: Save | None = None) -> None:
+        """Asks of a small object, or else of a save's largest shard, since a rule may cover only large ones."""
+        if not self.run_dir.startswith("s3:") and os.environ.get(NO_RULES_VARIABLE) != "1":
+            raise BadInput(
+                f"Meshcut cannot see whether a lifecycle rule would delete what is committed in {self.run_dir}. Check "
+                f"that no rule covers that prefix, and then set {NO_RULES_VARIABLE}=1."
+            )
+        if save:
+            folder = f"shards/{self.shards().local_copy(save, 0).name.rpartition('/')[0]}"
+            sizes = {name: found.size for name, found in self._bucket.walk(folder).items()}
+            day = sizes and self._bucket.expiry(f"{folder}/{max(sizes, key=sizes.__getitem__)}")
+        else:
+            name = f"shards/.trial-{secrets.token_hex(8)}"
+            with self._bucket.first_contact():
+                self._bucket.write(name, b"trial")
+                day = self._bucket.expiry(name)
+                self._bucket.delete(name)
         if day:
             raise BadInput(
                 f"A lifecycle rule of the bucket would delete on {day} what is committed in {self.run_dir} today. Keep "

@@ -151,8 +151,8 @@ class Storage(abc.ABC):
         """Returns how much more it can take, or None if it does not say."""
         return None
 
-    def refuse_if_expiring(self) -> None:  # noqa: B027
-        """Raises BadInput if the storage says that it will delete the run. It leaves nothing behind."""
+    def refuse_if_expiring(self, save: Save | None = None) -> None:  # noqa: B027
+        """Raises BadInput if the storage may delete the run, or this save of it. It leaves nothing behind."""
 
     def awaited(self, say: Say) -> AbstractContextManager[None]:
         """Waits until the log can be reached. Within the block, an outage is then waited out with no limit."""

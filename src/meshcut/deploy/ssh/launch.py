@@ -41,6 +41,7 @@ from meshcut.rpc import Address, Secret
 from meshcut.runtime.launch.result import exit_code_of_stop
 from meshcut.runtime.launch.survival import Exposure, refuse_unless_survivable
 from meshcut.runtime.os.supervisor import Interrupted, Signals
+from meshcut.runtime.protocol.coordinator.domains import name_some
 from meshcut.runtime.protocol.policy import Policy
 from meshcut.storage.kinds import bucket_url, drive_of, is_rehearsal
 from meshcut.system.processes import allow_many_files
@@ -90,6 +91,8 @@ class Launch:
         """The same addresses, in the one list that the orders of etcd's members hold."""
         has_copies = any(held.has_log_copy for held in found.holdings.values())
         is_local = found.has_local_disks or (has_copies and len(self._hosts) == 1)
+        if is_local and not has_domains and not is_rehearsal():
+            _refuse_unknown_hypervisors(found)
         self._true_domains = _failure_domains(found) if is_local else {}
         self._domains = _domains_to_declare(found, self._true_domains, has_domains)
         refuse(found.lacks_to_start((), has_domains))
@@ -98,7 +101,7 @@ class Launch:
         self._run_id, self._note = _identify(found, earlier), None
         noted = earlier.members if earlier else ()
         facts = {} if bucket_url(run_dir) else found.with_domains(self._domains)
-        seen = earlier.extent if earlier else commits.LogExtent()
+        seen = _seen_elsewhere(found, earlier, self._run_id) if earlier else commits.LogExtent()
         self._sites = sites = LogSites(run_dir, facts, noted, len(self._hosts) < ETCD_MEMBERS, seen)
         has_runs = any(disk.has_runs for disk in sites.all_disks.values())
         self._is_new = not (self._run_id or has_runs or (earlier and not sites.disks))
@@ -367,6 +370,26 @@ def _identify(found: Survey, earlier: HostedRun | None) -> str:
         for run_id, names in runs_held(facts, run_dir).items():
             holders[run_id] += names
     return only_run(run_dir, holders)
+
+
+def _seen_elsewhere(found: Survey, earlier: HostedRun, run_id: str) -> commits.LogExtent:
+    """Returns how far the log has come by the note, and by its hosts that are not listed now. The note may be old."""
+    listed, seen = {host.name for host in (*found.hosts, *found.silent)}, earlier.extent
+    if earlier.members and (others := [host for host in earlier.hosts if host.name not in listed]):
+        for facts in ask_noted(others, [found.run_dir])[0].values():
+            if run_id in (held := facts.holdings[found.run_dir]).runs:
+                seen |= held.extent
+    return seen
+
+
+def _refuse_unknown_hypervisors(found: Survey) -> None:
+    guests = {host.name: facts.boot for host, facts in found.facts.items() if facts.is_virtual}
+    if len(set(guests.values())) > 1:
+        raise BadInput(
+            f"{name_some(list(guests))} are virtual machines, which cannot see whether they keep {found.run_dir} on "
+            "one drive. Have each name its hypervisor, as with --failure-domain '$(cat /etc/rack)'. If no two can lose "
+            "their disks together, give --failure-domain '$(hostname)'."
+        )
 
 
 def _failure_domains(found: Survey) -> dict[str, list[Host]]:

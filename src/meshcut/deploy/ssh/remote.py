@@ -35,7 +35,7 @@ from meshcut.deploy.ssh.holdings import Holding, holding_of, set_member_aside, t
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.rpc import LOOPBACK, Address
 from meshcut.runtime.os.addresses import network_towards, open_listener
-from meshcut.storage.kinds import Medium, drive_of, medium_of
+from meshcut.storage.kinds import Medium, drive_of, is_virtual_machine, medium_of
 from meshcut.storage.permissions import make_own_directory
 from meshcut.storage.user_cache import cache_folder
 from meshcut.system import orphans, processes
@@ -106,6 +106,7 @@ class Facts(msgspec.Struct, frozen=True):
     """The ports that etcd cannot have."""
     host_name: str = ""
     domain: str = ""
+    is_virtual: bool = False
 
 
 class HostOrders(Orders, frozen=True, tag="Orders"):
@@ -149,6 +150,7 @@ def _facts(question: Question) -> Facts:
         taken_ports=taken_etcd_ports(address) if question.run_dirs else frozenset(),
         host_name=socket.gethostname(),
         domain=with_own_domain(["--failure-domain", question.domain])[1] if question.domain else "",
+        is_virtual=is_virtual_machine(),
     )
 
 

@@ -35,6 +35,7 @@ from meshcut.runtime.config import CoordinatorSetup, events_dir_of
 from meshcut.runtime.history.events import append_lines, encode_event
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.services.log_requests import answer, check_copies
+from meshcut.storage.kinds import is_rehearsal
 from meshcut.system.threads import in_background
 
 NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
@@ -76,6 +77,8 @@ class LogKeeper:
         """A commit that has landed, but whose entry lacks copies. The leader asks for it again."""
         self._unreadable_bases = 0
         self._reported_damage = ""
+        self._is_known_to_last = is_rehearsal()
+        """Whether the storage has been asked if it will delete a save of this run's size."""
         self._turn = asyncio.Lock()
         """Keeps a change of the roster from coming between a commit and the count of its copies."""
         self._gone: set[str] = set()
@@ -258,6 +261,9 @@ class LogKeeper:
                 if self._unreadable_bases % TRIES_OF_A_BASE:
                     raise
                 return s.ShardMissing(min(base.shards), str(error), log.is_in_doubt)
+        if not self._is_known_to_last:
+            self._storage.refuse_if_expiring(save)
+            self._is_known_to_last = True
         self._stages, self._unreadable_bases = self._stages + 1, 0
         return None
 

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from meshcut.commits import Machine, Placement
-from meshcut.commits.replication.sites import DIRECTORY_ID_FILE, ON_DRIVE
+from meshcut.commits.replication.sites import DIRECTORY_ID_FILE, ON_DRIVE, VIRTUAL
 from meshcut.storage.kinds import HOW_TO_REHEARSE
 
 MOST_NAMED = 4
@@ -45,10 +45,12 @@ def counted_domains(sites: Sequence[Site], copies: int) -> list[str]:
 
 
 def _joined_by_drives(sites: Sequence[Site]) -> list[Site]:
-    """Gives hosts that share a drive one domain, which has the first of their names."""
+    """Gives hosts that share a drive, or may, one domain, which has the first of their names."""
     if not any(ON_DRIVE in site.domain for site in sites):
         return list(sites)
     parts = [site.domain.partition(ON_DRIVE) for site in sites]
+    if _guests(sites):
+        parts = [(host, mark, VIRTUAL if drive.startswith(VIRTUAL) else drive) for host, mark, drive in parts]
     joined_to: dict[str, str] = {}
     first_on: dict[str, str] = {}
 
@@ -61,6 +63,13 @@ def _joined_by_drives(sites: Sequence[Site]) -> list[Site]:
         if drive and len(pair := {root(host), root(first_on.setdefault(drive, host))}) == 2:
             joined_to[max(pair)] = min(pair)
     return [site._replace(domain=root(host)) for site, (host, _, _) in zip(sites, parts, strict=True)]
+
+
+def _guests(sites: Sequence[Site]) -> list[str]:
+    """Returns the machines that have declared no domain and are virtual, if they are not all one virtual machine."""
+    drives = {site.machine: site.domain.partition(ON_DRIVE)[2] for site in sites}
+    kernels = {name: drive.partition(":")[0] for name, drive in drives.items() if drive.startswith(VIRTUAL)}
+    return list(kernels) if len(set(kernels.values())) > 1 else []
 
 
 def count(domains: Iterable[str]) -> int:
@@ -85,6 +94,11 @@ def explain_lack(sites: Sequence[Site], copies: int) -> str:
         return (
             f"{text}: {twins[0]} and {twins[1]} use one directory. Give each agent a --run-dir on its own disk. On a "
             f"shared file system, give --copies 1. If the disks are clones, delete {DIRECTORY_ID_FILE} there on each"
+        )
+    if guests := _guests(sites):
+        return (
+            f"{text}: {name_some(guests)} are virtual machines, which cannot see whether they share a drive. Give each "
+            "agent a --failure-domain: its hypervisor's name, or its own if no two can lose their disks together"
         )
     drive, users = max(_tally(site.domain.partition(ON_DRIVE)[2] for site in sites), key=itemgetter(1), default=("", 0))
     if users > 1:
