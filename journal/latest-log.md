@@ -1,0 +1,41 @@
+# One verdict on whether a log is the run's latest
+
+## The problem
+
+An independent test lost confirmed commits in six ways, all on local disks. `restore`, `submit`, `export` and `status` each had their own idea of when etcd or a copy could be believed.
+None knew of spares, and all took silence or emptiness for an answer.
+
+## What cannot be known
+
+A run trains on a and b. b goes down, and then a new machine c takes over. b's disk is now the same as in a history where the run ended when b went down. If a is lost and only b is heard, no rule can tell the two apart.
+So the copies can be trusted in just two cases: every machine that they name is heard, or the operator has listed all that are left. The list is a declaration, and each address on it must answer.
+
+## The options
+
+These were reasoned out, and only the chosen ones were built.
+
+| Option | What it gives | Verdict |
+|---|---|---|
+| Give a newcomer ranks only once `copies` domains of the old machines know of it | A restoration needs no list | No. With two racks, a lost rack could never be replaced |
+| Add the spares to the placement | No new kind of entry | No. The placement goes to every worker, and is kept for good |
+| Keep the list in a file beside the log | No new format | No. A file is not ordered with the commits, nor fenced |
+| **A `Roster` entry, written as machines join** | A copy that has a commit knows all who could follow | Yes. It is format 5 |
+| Drop a silent machine from the roster | After a replacement, the next loss needs no `--step` | No. It may return and take over from the one that dropped it. Only a drain, a launcher's new list or a restoration drops one |
+| Record a restoration in `went_back_at` | No new field | No. Readers walk back from that entry, and would cross the jump |
+| Have each agent decode its copy in the scrub | No messages | No. It finds no missing row, and the leader must still send the entry. Checksums from etcd do both |
+
+The roster is written by the coordinator's service, and not by its state machine. It is no decision, and so it leaves the simulator's seeds as they were.
+
+`commits/latest.py` has the verdict. The log in its place counts if no record knows of more: the notes beside the shards, etcd.json, hosts.json, the user's cache and the copies. Otherwise the copies count if they are beyond doubt.
+
+## The simulator
+
+tests/simulation/log_worlds.py runs the real log, copier, verdict and restoration, with etcd as a dictionary. Each history loses etcd three times, with spares, partitions, emptied and returning disks, decay and killed restorations.
+CI plays 100 seeds, at about half a second each. Nine mistakes are planted, and each is found.
+
+It found one hole in the first version of this design. An old leader asked only the machines that it had no link to whether the log had been restored, and so missed those whose links had been refused.
+
+## What is left
+
+If the old leader reaches no sealed machine and is given new ones, it goes on, and there are two histories. So there are if a second operator, whose hosts.json is old, submits to the old etcd while all the newer hosts are off.
+From that side, either is the plain replacement of a lost rack. Only a witness outside the run's machines could tell.
