@@ -1,11 +1,13 @@
+import contextlib
 import errno
 import fcntl
 import os
 import random
+from pathlib import Path
 
 import pytest
 
-from meshcut.commits.disk import CopyingDisk, UncachedDisk, publish
+from meshcut.commits.disk import CopyingDisk, Disk, UncachedDisk, publish
 
 BUFFER = UncachedDisk.BUFFER_BYTES
 
@@ -57,3 +59,18 @@ def test_an_agents_disk_writes_files_side_by_side_and_reads_any_range(tmp_path, 
     for _ in range(200):
         offset, buffer = rng.randrange(210_000), memoryview(bytearray(rng.randrange(60_000)))
         assert buffer[: disk.read_into(tmp_path / "outer", offset, buffer)] == data[offset : offset + len(buffer)]
+
+
+@pytest.mark.parametrize("flips", [False, True])
+def test_a_file_that_crosses_a_network_gets_its_name_only_if_it_arrives_whole(flips, tmp_path):
+    class Remote(Disk):
+        def may_be_remote(self, directory):
+            return True
+
+        def append(self, file, data):
+            super().append(file, bytes([data[0] ^ flips]) + bytes(data[1:]))
+
+    with pytest.raises(OSError, match="reads back otherwise") if flips else contextlib.nullcontext():
+        publish(Remote(), tmp_path / "shard", [bytes(300_000), b"end"], replace=True)
+    assert [path.name for path in tmp_path.iterdir()] == ["shard"] * (not flips)
+    assert Disk().may_be_remote(Path("/proc")) and not Disk().may_be_remote(tmp_path / "missing")

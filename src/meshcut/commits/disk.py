@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import itertools
 import mmap
 import os
@@ -14,7 +15,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
+import xxhash
+
 from meshcut.commits.retries import with_retries
+from meshcut.storage.kinds import may_be_remote
 from meshcut.system import transfers
 
 Bytes = bytes | bytearray | memoryview
@@ -22,6 +26,7 @@ T = TypeVar("T")
 
 APPEND_BYTES = 1 << 21
 """The most that one call writes. A disk counts as stuck for as long as a call has not returned."""
+READ_BACK_BYTES = 1 << 18
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -83,6 +88,10 @@ class Disk:
         """Evicts the file from the page cache, if it can."""
         with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def may_be_remote(self, directory: Path) -> bool:
+        """Returns whether a write there may cross a network, whose checksums let some flipped bits through."""
+        return may_be_remote(directory)
 
     def free_bytes(self, path: Path) -> int | None:
         """Returns how much more the file system of this path can take, or None if it does not say."""
@@ -299,10 +308,11 @@ def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -
 
     It writes and syncs a temporary file, gives that the final name, and syncs the directory. Without `replace`, it
     raises FileExistsError if the name is taken. A failed sync is never retried: the kernel may have dropped the pages,
-    and would then report success.
+    and would then report success. A file that may have crossed a network is read back before it gets its name.
     """
     draft = path.with_name(f".{path.name}.{secrets.token_hex(6)}")
     try:
+        sent = xxhash.xxh3_64() if disk.may_be_remote(path.parent) else None
         file = disk.create(draft)
         try:
             if isinstance(chunks, Content):
@@ -311,14 +321,27 @@ def publish(disk: Disk, path: Path, chunks: Iterable[Bytes], *, replace: bool) -
                 for at in range(0, len(chunk), APPEND_BYTES):
                     disk.append(file, part := memoryview(chunk)[at : at + APPEND_BYTES])
                     transfers.advance(len(part))
+                if sent:
+                    sent.update(chunk)
             disk.sync(file)
         finally:
             disk.close(file)
+        if sent and _stored_checksum(disk, draft) != sent.intdigest():
+            raise OSError(errno.EIO, "it reads back otherwise than it was written", str(path))
         (disk.rename if replace else disk.link)(draft, path)
     finally:
         with contextlib.suppress(OSError):
             disk.remove(draft)
     disk.sync_directory(path.parent)
+
+
+def _stored_checksum(disk: Disk, path: Path) -> int:
+    disk.drop_cache(path)
+    checksum, buffer, offset = xxhash.xxh3_64(), memoryview(bytearray(READ_BACK_BYTES)), 0
+    while count := with_retries(functools.partial(disk.read_into, path, offset, buffer)):
+        checksum.update(buffer[:count])
+        offset += count
+    return checksum.intdigest()
 
 
 def sync_ancestors(disk: Disk, directory: Path) -> None:

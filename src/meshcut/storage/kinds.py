@@ -29,6 +29,8 @@ HOSTS_NOTE = "hosts.json"
 _URL = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:(/|$)")
 """One slash is enough, because `Path` turns s3://bucket into s3:/bucket."""
 _STATFS_LONGS = 32
+_OVERLAY = 0x794C7630
+_LIBC = ctypes.CDLL(None)
 
 
 class Medium(enum.Enum):
@@ -162,13 +164,20 @@ def _nearest(path: str | Path) -> Path:
 def medium_of(path: str | Path) -> Medium:
     """Returns what a path is kept on, or would be if it were created."""
     place = _nearest(path)
-    fields = (ctypes.c_ulong * _STATFS_LONGS)()
     try:
         device = os.stat(place).st_dev
     except OSError:
         return Medium.UNKNOWN
     if re.fullmatch(r"z?ram\d+", Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name):
         return Medium.MEMORY
-    if ctypes.CDLL(None).statfs(os.fsencode(place), fields):
-        return Medium.UNKNOWN
-    return _MEDIA.get(fields[0] & 0xFFFFFFFF, Medium.UNKNOWN)
+    return _MEDIA.get(_magic_of(place), Medium.UNKNOWN)
+
+
+def may_be_remote(directory: str | Path) -> bool:
+    """Returns whether what is written in a directory may cross a network. It is False for one that is not there."""
+    return _magic_of(directory) not in (0, _OVERLAY, *_MEDIA)
+
+
+def _magic_of(path: str | Path) -> int:
+    fields = (ctypes.c_ulong * _STATFS_LONGS)()
+    return 0 if _LIBC.statfs(os.fsencode(path), fields) else fields[0] & 0xFFFFFFFF
