@@ -9,7 +9,7 @@ from meshcut.data.examples import Examples
 from meshcut.data.map_style import SeededExamples
 from meshcut.data.passes import is_huggingface_stream
 from meshcut.data.sources import Source
-from meshcut.data.streams import Stream
+from meshcut.data.streams import GrainBatches, Stream
 from meshcut.errors import BadInput
 
 
@@ -34,9 +34,7 @@ def source_of_batches(given: Any) -> Source | None:
     if is_data_loader(given):
         return _of_loader(given, gives_batches=True)
     if is_from_grain(given) and isinstance(given, Iterable):
-        from meshcut.data import grain_batches
-
-        return grain_batches.source_of_batches(given)
+        return GrainBatches(given).of_batches
     return None
 
 
@@ -58,11 +56,10 @@ def is_map_style(given: Any) -> bool:
 
 
 def _of_loader(loader: Any, gives_batches: bool) -> Source:
-    from meshcut.data.loader_streams import LoadedStream
+    from meshcut.data.loader_loop import LoaderLoop
     from meshcut.data.loaders import LoadedExamples
 
-    is_iterable = isinstance(loader.dataset, _torchs("IterableDataset"))
-    return (LoadedStream if is_iterable else LoadedExamples)(loader, gives_batches)
+    return (LoadedExamples if type(loader.dataset).__name__ == "_Steps" else LoaderLoop)(loader, gives_batches)
 
 
 def _is_filtered(dataset: Any) -> bool:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from meshcut.data.cursor import Called, Cursor, furthest
 from meshcut.data.placing import explain_changed
 from meshcut.data.resuming import examples_before, from_step
+from meshcut.data.seeding import salted
 from meshcut.data.sources import Source
 from meshcut.data.streams import Stream
 from meshcut.errors import BadInput
@@ -27,7 +28,7 @@ def uncalled(sources: Iterable[Source]) -> list[Called]:
 
 def require_same_orders(cursor: Cursor, sources: Iterable[Source]) -> None:
     """Refuses a function that takes over from a feed in the middle of a pass, but with another seed for its order."""
-    seeded = {each.fingerprint: each.seed for each in cursor.sources.values() if each.seed}
+    seeded = {x.fingerprint: salted(x.seed or 0, x.salt) for x in cursor.sources.values() if x.seed or x.salt}
     for source in (
         each for each in sources if seeded and each.start and (each.is_shuffled or isinstance(each, Stream))
     ):

@@ -60,6 +60,8 @@ class Form(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """The tokens of a record, for a source that cuts its own rows."""
     block: int = 0
     """The tokens that such a source keeps together."""
+    batch_size: int = 0
+    """That of a DataLoader's or a Grain pipeline's own loop, or -1 if it has none. Release 0.3.0 took those apart."""
 
 
 class Standing(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -74,6 +76,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     """The last `--place` that was carried out, so that a command which is run again does not repeat it."""
     seed: int | None = None
     """The seed that its order follows. It stays with the place, however the job has the source later."""
+    salt: int = 0
+    """Keeps its random numbers apart from those of the feed's other sources."""
 
 
 class Called(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -129,6 +133,8 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
     replaced: tuple[Called, ...] = ()
     """What had been called before the data last changed."""
     offsets: tuple[Offset, ...] = ()
+    replays: bool = False
+    """Whether a skip to a place has been found wrong, so that loops are replayed from their start."""
 
     @property
     def last_read(self) -> int:
@@ -177,6 +183,12 @@ class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
         return Cursors(step, cursor, replace(cursor, called=(), replaced=()))
 
     @property
+    def start(self) -> Cursor:
+        """The `first` cursor, with the salts that its sources have been given since."""
+        later = {name: replace(standing, places={}) for name, standing in self.now.sources.items()}
+        return replace(self.first, sources=later | self.first.sources, replays=self.now.replays)
+
+    @property
     def before_last(self) -> Cursor:
         """The cursor before the last batch."""
         return replace(self.now, sources=self.now.sources | self.undone, replaced=())
@@ -207,7 +219,9 @@ def find_misread(reports: Mapping[str, Reached]) -> tuple[str, str, str] | None:
     seen: dict[tuple[str, int | None], tuple[object, str]] = {}
     for machine, report in reports.items():
         for name, standing in report.sources.items():
-            facts: dict[int | None, object] = {None: (standing.fingerprint, standing.form, standing.seed)}
+            facts: dict[int | None, object] = {
+                None: (standing.fingerprint, standing.form, standing.seed, standing.salt)
+            }
             facts |= {lane: replace(place, bookmark=None) for lane, place in standing.places.items()}
             for lane, fact in facts.items():
                 first, its_machine = seen.setdefault((name, lane), (fact, machine))

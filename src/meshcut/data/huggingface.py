@@ -1,9 +1,11 @@
 """Prepares a Hugging Face `IterableDataset` for one pass. The user's own object is never changed."""
 
+import copy
 from collections.abc import Iterator
 from typing import Any
 
 import datasets
+import numpy as np
 from datasets import iterable_dataset as library
 
 from meshcut.data.seeding import mixed
@@ -15,18 +17,31 @@ _EPOCHS_APART = 1 << 40
 """Another seed begins at an epoch below this, since the library takes nothing else that would change its shuffles."""
 
 
-def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int) -> datasets.IterableDataset:
-    """Returns a copy. If the user has shuffled the dataset, each pass and each seed gives it a new order."""
+def for_pass(dataset: datasets.IterableDataset, passes: int, seed: int, lane: int = 0) -> datasets.IterableDataset:
+    """Returns a copy. Each lane of a random mixture draws its own corpora, as each of the library's workers does."""
+    root = resumable(dataset)
+    for node in _nodes(root) if lane else ():
+        if _is_random(node) and hasattr(node, "ex_iterables"):
+            node.generator = np.random.default_rng([copy.deepcopy(node.generator).integers(1 << 63), lane])
+    # The library's own copy would share all its attributes with the original, and its epoch with other processes.
+    own = object.__new__(type(dataset))
+    vars(own).update(vars(dataset), _ex_iterable=root, _epoch=dataset.epoch)
+    own.set_epoch(epoch_of(dataset, dataset.epoch, passes, seed))
+    return own
+
+
+def resumable(dataset: datasets.IterableDataset) -> Any:
+    """Returns a copy of a dataset's tree of iterables, with shuffles whose state stands for their buffer."""
     root = with_resumable_buffers(dataset._ex_iterable)
     for node in _nodes(root):
         if getattr(node, "_sleep_on_threads_shutdown", False):  # Shuffled Parquet would sleep for 5 s at each end.
             node._sleep_on_threads_shutdown = False
-    # The library's own copy would share all its attributes with the original, and its epoch with other processes.
-    own = object.__new__(type(dataset))
-    vars(own).update(vars(dataset), _ex_iterable=root, _epoch=dataset.epoch)
-    later = passes + (mixed(seed) % _EPOCHS_APART if seed else 0)
-    own.set_epoch(dataset.epoch + later * _may_be_reshuffled(dataset))
-    return own
+    return root
+
+
+def epoch_of(dataset: datasets.IterableDataset, first: int, passes: int, seed: int) -> int:
+    """Returns a pass's epoch. If the user has shuffled the dataset, each pass and each seed gives it a new order."""
+    return first + (passes + (mixed(seed) % _EPOCHS_APART if seed else 0)) * _may_be_reshuffled(dataset)
 
 
 def shuffles_of(dataset: datasets.IterableDataset) -> list[Any]:

@@ -1,28 +1,24 @@
-"""Seeds the generators that a dataset or a collator keeps, so that what it gives depends only on a seed."""
+"""Finds the generators that a dataset or a collator keeps, to save their states or to seed them."""
 
 import contextlib
+import functools
 import gc
-import pickle
 import random
+import sys
 from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
-from unittest import mock
 
 import numpy as np
-import torch
 import xxhash
-from torch.utils.data import DataLoader, Sampler, get_worker_info
-from torch.utils.data._utils import worker as torch_worker
 
-from meshcut.data.samplers import Sampling
+from meshcut.data import states
 from meshcut.data.seeding import mixed
 from meshcut.project.own_code import is_users_class, is_users_function
 from meshcut.support.objects import Visit, Walk, closure_of, names_in
 
-_MOST_OWNERS = 16
-_MOST_PARTS = 1000
-"""A container with more holds examples."""
+_MOST_PARTS, _MOST_THINGS = 1000, 100_000
+"""A container with more parts holds examples, and so does whatever lies beyond so many things."""
 
 
 class _Access(NamedTuple):
@@ -32,9 +28,15 @@ class _Access(NamedTuple):
 
 
 def _access_to(thing: Any) -> _Access | None:
+    """A state is plain data."""
     if isinstance(thing, random.Random) and not isinstance(thing, random.SystemRandom):
-        return _Access(thing.getstate, thing.setstate, thing.seed)
-    if isinstance(thing, torch.Generator):
+
+        def get() -> Any:
+            version, numbers, gaussian = thing.getstate()
+            return version, np.array(numbers, np.uint32), gaussian
+
+        return _Access(get, lambda x: thing.setstate((x[0], tuple(x[1].tolist()), x[2])), thing.seed)
+    if (torch := sys.modules.get("torch")) and isinstance(thing, torch.Generator):
         return _Access(lambda: thing.get_state().numpy(), lambda x: thing.set_state(torch.tensor(x)), thing.manual_seed)
     if isinstance(thing, np.random.RandomState):
         return _Access(lambda: thing.get_state(legacy=False), thing.set_state, lambda seed: thing.seed(seed % 2**32))
@@ -45,57 +47,29 @@ def _access_to(thing: Any) -> _Access | None:
     return None
 
 
-class KeptGenerators:
-    """The generators, other than the global ones, that an object leads to."""
-
-    def __init__(self, owner: Any, first_use: Callable[[], object] | None = None) -> None:
-        """Transformers' collators make their generator in their `first_use`."""
-        self.owner, self._found = owner, dict[int, tuple[_Access, int]]()
-        self._look()
-        if first_use:
-            # They would add the number of the worker to their seed, and any worker may make any batch.
-            dataset: Any = getattr(get_worker_info(), "dataset", None)
-            first = torch_worker.WorkerInfo(id=0, num_workers=1, seed=0, dataset=dataset)
-            with self.seeded(0), mock.patch.object(torch_worker, "_worker_info", first):
-                first_use()
-            self._look()
-
-    def _look(self) -> None:
-        shared = (random.random.__self__, np.random.random.__self__, torch.default_generator)  # type: ignore[attr-defined]
-
-        def look_into(walk: Walk, visit: Visit) -> None:
-            if not (access := _access_to(visit.thing)):
-                for part in _parts_of(visit.thing):
-                    walk.reach(part)
-            elif all(visit.thing is not each for each in shared):
-                own = xxhash.xxh3_64_intdigest(pickle.dumps(access.get(), 5))  # So the user's seed still counts.
-                self._found.setdefault(id(visit.thing), (access, own))
-
-        walk = Walk(look_into, nearest_first=True)
-        walk.reach(self.owner)
-        walk.finish()
-
-    @contextlib.contextmanager
-    def seeded(self, seed: int) -> Iterator[None]:
-        """Runs a block with the generators seeded, and then puts them back."""
-        states = [(access, access.get()) for access, _ in self._found.values()]
-        for access, own in self._found.values():
-            access.seed(mixed(own, seed))
-        try:
-            yield
-        finally:
-            for access, state in states:
-                access.put(state)
+def global_generators() -> list[Any]:
+    """Returns Python's, NumPy's and, if it has been imported, PyTorch's."""
+    torchs = [sys.modules["torch"].default_generator] if "torch" in sys.modules else []
+    return [random.random.__self__, np.random.random.__self__, *torchs]  # type: ignore[attr-defined]
 
 
-_known: dict[int, KeptGenerators] = {}
+def kept_by(owner: Any, with_samplers: bool = False) -> list[Any]:
+    """Returns the generators, other than the global ones, that an object leads to."""
+    library, shared, found, seen = sys.modules.get("torch.utils.data"), global_generators(), list[Any](), 0
+    closed = (library.Sampler, library.DataLoader) if library and not with_samplers else ()
 
+    def look_into(walk: Walk, visit: Visit) -> None:
+        nonlocal seen
+        if _access_to(visit.thing):
+            found.extend([visit.thing] * all(visit.thing is not each for each in shared))
+        elif seen < _MOST_THINGS and not isinstance(visit.thing, closed):
+            for part in _parts_of(visit.thing):
+                seen += 1
+                walk.reach(part)
 
-def kept_by(owner: Any, first_use: Callable[[], object] | None = None) -> KeptGenerators:
-    """Returns the generators of an object, which are looked for only once."""
-    _known[id(owner)] = found = _known.pop(id(owner), None) or KeptGenerators(owner, first_use)
-    if len(_known) > _MOST_OWNERS:
-        del _known[next(iter(_known))]
+    walk = Walk(look_into, nearest_first=True)
+    walk.reach(owner)
+    walk.finish()
     return found
 
 
@@ -105,8 +79,58 @@ def _parts_of(thing: Any) -> list[Any]:
         return [*closure_of(thing).values(), *(thing.__defaults__ or ()), *named]
     if isinstance(thing, type):
         return [*vars(thing).values(), *thing.__bases__] if is_users_class(thing) else []
-    if isinstance(thing, ModuleType | Sampling | Sampler | DataLoader) or (
-        isinstance(thing, list | tuple | dict) and len(thing) > _MOST_PARTS
-    ):
+    if isinstance(thing, ModuleType) or (isinstance(thing, list | tuple | dict) and len(thing) > _MOST_PARTS):
         return []
     return gc.get_referents(thing)
+
+
+class Drawn:
+    """Follows some generators from the states that they have now."""
+
+    def __init__(self, generators: list[Any]) -> None:
+        self._accesses = [access for access in map(_access_to, generators) if access]
+        self._first = self.states()
+
+    def states(self) -> list[Any]:
+        return [access.get() for access in self._accesses]
+
+    def put(self, all_states: list[Any]) -> None:
+        for access, state in zip(self._accesses, all_states, strict=True):
+            access.put(state)
+
+    def changes(self) -> dict[int, bytes]:
+        """Returns the states of those that have been drawn from, by their numbers."""
+        pairs = enumerate(zip(self._encoded_first, map(states.encode, self.states()), strict=True))
+        return {number: now for number, (first, now) in pairs if now != first}
+
+    def apply(self, changes: dict[int, bytes]) -> None:
+        """Goes on from what `changes` has returned."""
+        for number, state in changes.items():
+            self._accesses[number].put(states.decode(state))
+
+    @contextlib.contextmanager
+    def restored(self) -> Iterator[None]:
+        """Runs a block, and puts the generators back."""
+        before = self.states()
+        try:
+            yield
+        finally:
+            self.put(before)
+
+    def seed(self, seed: int) -> None:
+        """Seeds them. Their first states still count, and so the user's own seeds."""
+        for access, own in zip(self._accesses, self._hashes, strict=True):
+            access.seed(mixed(own, seed))
+
+    def forget(self) -> None:
+        """Gives them states that do not depend on what has been drawn."""
+        for number, access in enumerate(self._accesses):
+            access.seed(mixed(number))
+
+    @functools.cached_property
+    def _encoded_first(self) -> list[bytes]:
+        return [*map(states.encode, self._first)]
+
+    @functools.cached_property
+    def _hashes(self) -> list[int]:
+        return [*map(xxhash.xxh3_64_intdigest, self._encoded_first)]

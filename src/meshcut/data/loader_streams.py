@@ -13,8 +13,10 @@ import msgspec
 from torch.utils import data as torch_data
 
 from meshcut.data.cursor import Form
+from meshcut.data.items import END, Item, Start
 from meshcut.data.loaders import collated, own_collator, require_repeated
-from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, known_shuffles
+from meshcut.data.looping import Home
+from meshcut.data.old_passes import SeededPass, for_pass, is_huggingface_stream, known_shuffles
 from meshcut.data.records import hash_record
 from meshcut.data.samplers import plain_loader
 from meshcut.data.seeding import Generators, mixed
@@ -40,7 +42,7 @@ class LoadedStream(Streamed):
         self.gives_batches = gives_batches and not loader.batch_size
         self.collator = own_collator(loader) if loader.batch_size else None
         is_copied = loader.num_workers or hasattr(loader.dataset, "load_state_dict")
-        self.has_one_iterator = not is_copied
+        self.home = Home.ANYWHERE if is_copied else Home.HERE
         super().__init__()
 
     def hash_records(self) -> int:
@@ -53,6 +55,14 @@ class LoadedStream(Streamed):
         loader, order = self._loader, known_shuffles(self._loader.dataset)
         order += [loader.num_workers, loader.batch_size or 0] if loader.num_workers > 1 else []
         return Form(lanes=1, shuffle=hash_record(order) if order else 0)
+
+    def loop(self, start: Start) -> Iterator[Item | None]:
+        state = start.mark
+        for passes in itertools.count(start.passes):
+            records, save = self.open(0, passes, start.seed, state)
+            yield from (Item(each, save) for each in records)
+            yield Item(END)
+            state = None
 
     def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
         loader = self._loader

@@ -16,9 +16,9 @@ from torch.utils import data as torch_data
 
 from meshcut.data.corpus import hash_dataset
 from meshcut.data.cursor import Form
-from meshcut.data.kept_generators import KeptGenerators, kept_by
 from meshcut.data.map_style import is_plain_table
 from meshcut.data.nests import leaves_in_order, map_nests
+from meshcut.data.old_generators import KeptGenerators, kept_by
 from meshcut.data.records import detached, hash_record
 from meshcut.data.samplers import Sampling, plain_loader
 from meshcut.data.seeding import generators_restored, mixed, seed_all, seeded

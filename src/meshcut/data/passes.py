@@ -1,32 +1,20 @@
-"""Reads one pass over an iterable, and saves a state from which a later process need not read it all again.
+"""Iterates one pass of a dataset, and saves a state from which a later process need not read it all again.
 
-Hugging Face's and torchdata's iterables keep their state in the dataset, and Grain's in the iterator. No such state is
-trusted: the lane compares the records that follow it with their hash.
+Hugging Face's and torchdata's iterables keep their state in the dataset, and Grain's in the iterator.
 """
 
 import atexit
 import contextlib
 import gc
-import itertools
 import os
 import sys
 import time
 import weakref
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Generator, Iterator
 from typing import Any, ClassVar
 
-import msgspec
-
 from meshcut.data import states
-from meshcut.data.mapped import copy_without_files
-from meshcut.data.records import detached
-from meshcut.data.seeding import Generators
-from meshcut.data.sources import Opened
 
-_MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
-"""Exchanging the global generators takes 0.4 ms, so quick records are read many at a time. That changes no record."""
-_STATE_BYTES_A_RECORD = 64
-"""A large state is taken less often, so that it costs no more than this."""
 _LAST_READS_S = 0.5
 """Arrow's threads abort the process if they are still reading as it exits, and nothing can wait for them."""
 
@@ -80,109 +68,57 @@ def known_shuffles(dataset: Any) -> list[Any]:
     return huggingface.shuffles_of(dataset)
 
 
-def for_pass(dataset: Any, passes: int, seed: int, sets_epoch: bool = True) -> Any:
-    """Returns the dataset to iterate in a pass. One that keeps its iterator's state in itself is copied."""
-    if is_huggingface_stream(dataset):
-        from meshcut.data import huggingface
-
-        return huggingface.for_pass(dataset, passes, seed)
-    if hasattr(dataset, "load_state_dict") and not isinstance(dataset, Iterator):
-        dataset = copy_without_files(dataset)
-    if sets_epoch and hasattr(dataset, "set_epoch"):
-        dataset.set_epoch(passes)
-    return dataset
+def parts_of_loader(loader: Any) -> list[Any]:
+    """Returns the dataset of a `DataLoader` and then its samplers, which may all want to be told their epoch."""
+    parts = [loader.dataset, loader.batch_sampler, loader.sampler, getattr(loader.batch_sampler, "sampler", None)]
+    return list({id(each): each for each in parts if each is not None}.values())
 
 
-def open_plainly(dataset: Any, state: bytes | None) -> Opened:
-    """Opens a dataset at its start, or at its own state. Nothing is read ahead, and nothing is seeded."""
-    if state and hasattr(dataset, "load_state_dict"):
-        dataset.load_state_dict(states.decode(state))
+def iterate(dataset: Any, state: Any = None) -> Iterator[Any]:
+    """Opens a dataset at its start, or at its own state."""
+    if state is not None and hasattr(dataset, "load_state_dict"):
+        dataset.load_state_dict(state)
     records: Any = iter(dataset)
     if is_huggingface_stream(dataset):
         records = _ClosedInOrder(records)
-    if state and hasattr(records, "set_state"):
-        records.set_state(states.decode(state))
-    return Opened(records, _saver(dataset, records))
+    if state is not None and hasattr(records, "set_state"):
+        records.set_state(state)
+    return records  # type: ignore[no-any-return]
 
 
-class _State(msgspec.Struct, array_like=True):
-    """The dataset's own state after some records, the generators' then, and how many records have been given in all."""
+class FirstState:
+    """The state that a dataset has before it is used. One that never starts over by itself is set back to that."""
 
-    read: int = 0
-    own: bytes = b""
-    generators: dict[str, Any] = msgspec.field(default_factory=dict)
-    given: int = 0
+    def __init__(self, dataset: Any) -> None:
+        self._dataset, self._state = dataset, b""
+        self._is_known = is_huggingface_stream(dataset) or not hasattr(dataset, "load_state_dict")
+        self._epoch: int | None = None
 
+    @property
+    def epoch(self) -> int:
+        """That of a stream of Hugging Face's."""
+        self._epoch = self._dataset.epoch if self._epoch is None else self._epoch
+        return self._epoch
 
-class SeededPass:
-    """The records of a dataset that may draw from the global generators, as a shuffle or an augmentation does.
+    def note(self) -> None:
+        """Saves the state, unless it has been saved."""
+        if not self._is_known:
+            self._is_known = True
+            with contextlib.suppress(TypeError, NotImplementedError, AttributeError):
+                self._state = states.encode(self._dataset.state_dict())
 
-    Only whole groups of `group` records count, as with a DataLoader's `drop_last`. Each is passed through `convert`.
-    """
+    def rewind(self) -> bool:
+        """Sets the dataset back, and returns whether it could."""
+        self.note()
+        if self._state:
+            self._dataset.load_state_dict(states.decode(self._state))
+        return bool(self._state)
 
-    def __init__(
-        self,
-        dataset: Any,
-        generators: Generators,
-        state: bytes | None,
-        group: int = 1,
-        convert: Callable[[Any], Any] | None = None,
-    ) -> None:
-        self._state = msgspec.msgpack.decode(state, type=_State) if state else _State()
-        self._generators, self._group = generators, group
-        with generators.in_use():
-            self._opened = open_plainly(dataset, self._state.own)
-        if convert:
-            self._opened = self._opened._replace(records=map(convert, self._opened.records))
-        generators.apply(self._state.generators)
-
-    def opened(self) -> Opened:
-        """Returns the records, and what saves their place if the dataset has a state."""
-        return Opened(self._records(), self._opened.save and self._save)
-
-    def _save(self) -> bytes:
-        return msgspec.msgpack.encode(self._state)
-
-    def _records(self) -> Iterator[Any]:
-        read, at_once = self._state.read, 1
-        next_state_at = read + 1
-        while True:
-            if self._opened.save and read >= max(next_state_at, self._state.given):
-                own = self._opened.save()
-                self._state = _State(read, own, self._generators.changes(), read) if own else self._state
-                next_state_at = read + len(self._save()) // _STATE_BYTES_A_RECORD
-            wanted, began = at_once + -(read + at_once) % self._group, time.monotonic()
-            records, error = self._read(wanted)
-            at_once = min(2 * at_once, _MOST_AT_ONCE) if time.monotonic() - began < _ENOUGH_S else at_once
-            whole = len(records) - (read + len(records)) % self._group
-            for record in records[: max(whole, 0)]:
-                read += 1
-                if read > self._state.given:
-                    self._state.given = read
-                    yield record
-            if error:
-                raise error
-            if len(records) < wanted:
-                return
-
-    def _read(self, count: int) -> tuple[list[Any], Exception | None]:
-        """An error waits until the records before it have been given."""
-        records: list[Any] = []
-        with self._generators.in_use():
-            try:
-                records.extend(map(detached, itertools.islice(self._opened.records, count)))
-            except Exception as error:
-                return records, error
-        return records, None
-
-
-def _saver(dataset: Any, records: Iterator[Any]) -> Callable[[], bytes] | None:
-    """Returns what saves a stream's own state. One that is more than plain data is of no use."""
-    save = getattr(records, "get_state", None) or getattr(dataset, "state_dict", None)
-
-    def as_bytes() -> bytes:
-        with contextlib.suppress(TypeError, NotImplementedError):
-            return states.encode(save()) if save else b""
-        return b""
-
-    return as_bytes if save else None
+    def pass_over(self, iterable: Any, may_rewind: bool) -> Iterator[Any]:
+        """Yields what the dataset, or a loader of it, gives in one pass."""
+        is_empty = True
+        for record in iterable:
+            is_empty = False
+            yield record
+        if is_empty and may_rewind and self.rewind():
+            yield from iterable

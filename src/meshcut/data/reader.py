@@ -2,8 +2,10 @@
 
 import bisect
 import functools
+import itertools
 import math
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -11,23 +13,29 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshcut.data.cursor import Cursor, Form, Place, Standing
-from meshcut.data.lanes import BatchLane, Lane, RecordLane, Track
+from meshcut.data.items import Start
+from meshcut.data.lanes import BatchLane, Lane, RecordLane
+from meshcut.data.looping import Track
 from meshcut.data.mixture import Stage
 from meshcut.data.placing import tell_progress
 from meshcut.data.records import bytes_in, detached
+from meshcut.data.seeding import salted
 from meshcut.data.sources import Indexed, Source, Streamed
 from meshcut.errors import DataFault
 
 RECENT_PLACES = 1024
 """A lane can go back this many batches without starting from the cursor."""
 KEPT_BYTES = 1 << 27
-"""A reader keeps this much of the recent rows of streams that have no state, so that a recovery need not read them
-from their start."""
+"""A reader keeps this much of the recent rows of streams, so that a recovery need not open them again."""
+_LEAST_KEPT_BATCHES = 16
+"""Whole batches of which fewer would fit are not worth copying."""
 
 
 def carried_over(name: str, place: Place, form: Form, source: Source) -> Place:
     """Returns the place at which a source goes on from one of another form. It raises if there is none."""
     new = source.form
+    if was_taken_apart(form, source):
+        return Place(place.step, place.passes, place.taken, place.tokens, digest=None)
     if new == form or not (place.passes or place.taken or place.tokens):
         return place
     if new.lanes != form.lanes:
@@ -49,7 +57,13 @@ def carried_over(name: str, place: Place, form: Form, source: Source) -> Place:
         )
     if isinstance(source, Indexed):
         return replace(place, taken=min(source.taken_over(place.taken, form), new.size))
-    return place
+    # A collator may pad its rows otherwise. The sampler's order says that they are the same examples.
+    return unproven(place) if new.size and new.batch_size != form.batch_size else place
+
+
+def was_taken_apart(form: Form, source: Source) -> bool:
+    """Returns whether a place is from before its source's own loop gave the batches. Then only its count holds."""
+    return isinstance(source, Streamed) and bool(source.form.batch_size) and not form.batch_size
 
 
 def advanced(place: Place, count: int, size: int, step: int) -> Place:
@@ -69,18 +83,27 @@ def standing_at(source: Source, position: int, step: int, seed: int = 0) -> Stan
 class Reader:
     """Reads any batch from the cursor's on. The next one costs the least, and it opens only the lanes that it must."""
 
-    def __init__(self, stages: Sequence[Stage], cursor: Cursor, on_progress: Callable[[bool], None] | None = None):
-        self.cursor, self._stages = cursor, stages
+    def __init__(
+        self,
+        stages: Sequence[Stage],
+        cursor: Cursor,
+        on_progress: Callable[[bool], None] | None = None,
+        keeps_batches: bool = False,
+    ) -> None:
+        """Only a run's own reader `keeps_batches`, since a check calls `batch` twice to see that it repeats itself."""
+        self.cursor, self._stages, self.keeps_batches = cursor, stages, keeps_batches
         self.on_progress = on_progress or tell_progress
         self._firsts = [stage.first for stage in stages]
         self._latest: dict[str, tuple[Place, Form]] = {}
         self._lanes: dict[tuple[str, int], _Follower] = {}
-        self.slots = functools.lru_cache(4)(lambda step: self.stage_of(step).slots(step))
+        own = weakref.proxy(self)  # With no cycle, its lanes' forks end as soon as it is dropped.
+        self.slots = functools.lru_cache(4)(lambda step: own.stage_of(step).slots(step))
 
     def go_on_from(self, cursor: Cursor) -> None:
         """Takes another cursor, and keeps what it knows of the lanes that have been at their places there."""
         is_same_chain = (cursor.seed, cursor.since) == (self.cursor.seed, self.cursor.since)
         self.cursor, self._latest = cursor, {}
+        vars(self).pop("_salts", None)
         known = {(name, lane): x for name, each in cursor.sources.items() for lane, x in each.places.items()}
         lanes = self._lanes.items() if is_same_chain else ()
         self._lanes = {key: lane for key, lane in lanes if key in known and lane.has_been_at(known[key])}
@@ -101,6 +124,21 @@ class Reader:
             return standing.seed
         source = next(stage.sources[name] for stage in self._stages if name in stage.sources)
         return self.cursor.seed if source.follows_runs_seed else 0
+
+    def salt_of(self, name: str) -> int:
+        """Returns the `Standing.salt`. A new source takes the lowest that is free."""
+        return self._salts[name]
+
+    @functools.cached_property
+    def _salts(self) -> dict[str, int]:
+        salts = {name: each.salt for name, each in self.cursor.sources.items() if each.seed is not None}
+        taken = set(salts.values())
+        free = (number for number in itertools.count() if number not in taken)
+        for stage in self._stages:
+            for name, source in stage.sources.items():
+                if name not in salts:
+                    salts[name] = next(free) if source.follows_runs_seed and source.is_in_a_feed else 0
+        return salts
 
     def spans(self, name: str, first: int, stop: int) -> Iterator[tuple[Stage, range]]:
         """Yields the stages in which a source has a weight, each with those of these batches that lie in it."""
@@ -157,7 +195,8 @@ class _Follower:
     """Keeps one lane open, and takes it to whichever batch is asked for."""
 
     def __init__(self, reader: Reader, name: str, lane: int) -> None:
-        self._reader, self._name, self._number = reader, name, lane
+        self._reader: Reader = weakref.proxy(reader)
+        self._name, self._number = name, lane
         self._recent: dict[int, tuple[Place, Form]] = {}
         """The places before recent batches."""
         self._kept: dict[int, tuple[list[Any], Place, int]] = {}
@@ -171,19 +210,22 @@ class _Follower:
         """Returns a batch's rows of this lane, and the place after them, which lacks a bookmark that is not new."""
         with self._lock:
             if step in self._kept:
-                return self._kept[step][:2]
+                rows, place, _ = self._kept[step]
+                return rows if self._reader.stage_of(step).batch_size else [*map(detached, rows)], place
             stage, lane = self._reader.stage_of(step), self.go_to(step)
             before = lane.place(step)
             rows = self._take(lane, stage, step)
             place = lane.place(step + 1)
-            self._open, self._recent[step + 1] = (step + 1, lane), (place, lane.track.source.form)
+            self._open, self._recent[step + 1] = (step + 1, lane), (place, lane.source.form)
             if len(self._recent) > RECENT_PLACES:
                 del self._recent[next(iter(self._recent))]
-            room = 0 if place.bookmark else self._reader.kept_bytes_a_lane
+            room = self._reader.kept_bytes_a_lane
             if place.bookmark == before.bookmark and step in self._recent:
                 place = replace(place, bookmark=None)
-            if stage.batch_size:  # The job may change a whole batch.
+            if stage.batch_size:
                 self._keep(step, rows, place, room)
+            elif self._reader.keeps_batches and bytes_in(rows[0]) < room // _LEAST_KEPT_BATCHES:
+                self._keep(step, [detached(rows[0])], place, room)  # The job may change a whole batch.
             return rows, place
 
     def _keep(self, step: int, rows: list[Any], place: Place, room: int) -> None:
@@ -210,7 +252,7 @@ class _Follower:
         for stage, steps in self._reader.spans(self._name, place.step, step + 1):
             source = stage.sources[self._name]
             assert isinstance(source, Streamed)
-            if lane is None or lane.track.source is not source:
+            if lane is None or lane.source is not source:
                 place = lane.place(steps.start) if lane else place
                 lane = self._opened(stage, source, carried_over(self._name, place, form or source.form, source))
             form = source.form
@@ -223,8 +265,10 @@ class _Follower:
     def _opened(self, stage: Stage, source: Streamed, place: Place) -> Lane:
         if place.step <= stage.first and self._reader.follows_other_records(self._name, stage):
             place = unproven(place)
-        track = Track(source, self._name, self._number, self._reader.seed_of(self._name), self._reader.on_progress)
-        return RecordLane(track, place) if stage.batch_size else BatchLane(track, place)
+        reader, name = self._reader, self._name
+        start = Start(reader.seed_of(name), lane=self._number, salt=reader.salt_of(name))
+        track = Track(name, start, reader.on_progress, reader.cursor.since, may_skip=not reader.cursor.replays)
+        return (RecordLane if stage.batch_size else BatchLane)(source, track, place)
 
 
 def unproven(place: Place) -> Place:
@@ -260,7 +304,10 @@ class Draw:
     @property
     def seed_of_first(self) -> int:
         """The seed of its stage's first source."""
-        return self._reader.seed_of(next(iter(self.stage.sources)))
+        return self._seed_of(next(iter(self.stage.sources)))
+
+    def _seed_of(self, name: str) -> int:
+        return salted(self._reader.seed_of(name), self._reader.salt_of(name))
 
     def load(self, rows: Sequence[int]) -> list[Any]:
         """Returns the records of some rows."""
@@ -269,7 +316,7 @@ class Draw:
             source, own = self.stage.sources[name], [row for row in rows if self._names[row] == name]
             if isinstance(source, Indexed):
                 positions = [self._positions[name] + int(x) for x in np.searchsorted(self._slots[name], own)]
-                found |= zip(own, source.records(positions, self._reader.seed_of(name)), strict=True)
+                found |= zip(own, source.records(positions, self._seed_of(name)), strict=True)
             else:
                 found |= {row: self._from_lane(name, row) for row in own}
         return [found[row] for row in rows]
@@ -284,8 +331,8 @@ class Draw:
 
     def reached(self, fingerprint: Callable[[Source], int]) -> dict[str, Standing]:
         """Returns the places after the batch: those of indexed sources, and of the lanes that have been read."""
-        sources = {name: self.stage.sources[name] for name in self._places}
-        return {
-            name: Standing(fingerprint(source), source.form, dict(self._places[name]), seed=self._reader.seed_of(name))
-            for name, source in sources.items()
-        }
+        reader, found = self._reader, {}
+        for name, places in self._places.items():
+            source, seeds = self.stage.sources[name], (reader.seed_of(name), reader.salt_of(name))
+            found[name] = Standing(fingerprint(source), source.form, dict(places), "", *seeds)
+        return found

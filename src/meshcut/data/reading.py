@@ -18,7 +18,7 @@ from typing import Any
 from meshcut.data.cursor import Cursor, Reached, furthest
 from meshcut.data.feed import Feed
 from meshcut.data.placing import Making, making
-from meshcut.data.reader import Draw, Reader
+from meshcut.data.reader import Draw, Reader, was_taken_apart
 from meshcut.data.sources import Source, has_own_call
 from meshcut.errors import DataFault
 
@@ -78,7 +78,7 @@ class Reading:
 
         def make() -> Any:
             assert self._feed
-            self._reader = self._reader or Reader(self._feed.stages, self.cursor, self._on_progress)
+            self._reader = self._reader or Reader(self._feed.stages, self.cursor, self._on_progress, keeps_batches=True)
             for name in self._reader.slots(number):
                 self._fingerprint(self._reader.stage_of(number).sources[name])  # This is where a job may read its data.
                 if name not in self._checked:
@@ -93,7 +93,8 @@ class Reading:
     def _require_same_records(self, feed: Feed, name: str) -> None:
         standing = self.cursor.sources.get(name)
         known = itertools.chain([None], map(self._fingerprint, feed.sources_of(name)))
-        if standing and standing.fingerprint not in known:
+        is_old = standing and was_taken_apart(standing.form, feed.sources_of(name)[0])
+        if standing and not is_old and standing.fingerprint not in known:
             raise DataFault(f'"{name}" has other records than it had before. Its files must stay the same.')
         self._checked.add(name)
 

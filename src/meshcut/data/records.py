@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import functools
 import os
 import statistics
 import sys
@@ -176,6 +177,12 @@ def joined(first: Any, skipped: int, second: Any) -> Any:
         return rows
 
     return map_nests(join, first, second, is_leaf=lambda leaf: has_rows(leaf, count))
+
+
+def without_first_rows(batch: Any, skipped: int) -> Any:
+    """Returns the rest of a batch."""
+    is_cut = functools.partial(has_rows, count=count_rows(batch))
+    return map_nests(lambda leaf: leaf[skipped:] if is_cut(leaf) else leaf, batch, is_leaf=is_cut)
 
 
 def _writable(leaf: Any) -> Any:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from meshcut.data.cursor import Cursor, Place, Standing
 from meshcut.data.feed import UNNAMED, Feed
 from meshcut.data.lanes import StreamChanged, TooFar, impatient
-from meshcut.data.reader import Reader, advanced, carried_over, unproven
+from meshcut.data.reader import Reader, advanced, carried_over, unproven, was_taken_apart
 from meshcut.data.records import is_hashed_whole
 from meshcut.data.sources import Source, Streamed
 from meshcut.errors import BadInput, DataFault
@@ -91,6 +91,8 @@ class Resumption:
         standing = cursor.sources.get(name)
         if standing is None or standing.fingerprint is None or name not in self._names:
             return False
+        if standing.fingerprint != IN_DOUBT and was_taken_apart(standing.form, self._feed.sources_of(name)[0]):
+            return False  # Its batches are compared instead.
         return standing.fingerprint == IN_DOUBT or standing.fingerprint not in self._fingerprints(name)
 
     def _has_other_lanes(self, name: str, cursor: Cursor, on_progress: Callable[[bool], None] | None = None) -> bool:
@@ -191,7 +193,7 @@ class Resumption:
             raise DataFault(f'The commit does not show how far "{name}" has come. Give --place {name}=N.')
         else:
             places = {lane: _kept(name, x, known, source) for lane, x in known.places.items()} if known else {}
-        return Standing(None, form, places, answer, known.seed if known else None)
+        return Standing(None, form, places, answer, known.seed if known else None, known.salt if known else 0)
 
     def _checked(self, cursor: Cursor) -> Cursor:
         """Returns the cursor, once it is clear that each source can go on through all the stages that are left."""

@@ -18,6 +18,11 @@ def mixed(*numbers: int) -> int:
     return xxhash.xxh3_64_intdigest(repr([int(each) for each in numbers]).encode()) >> 1
 
 
+def salted(seed: int, salt: int) -> int:
+    """Returns the seed of one source of a feed, given the run's."""
+    return mixed(seed, salt, 1) if salt else seed
+
+
 def seed_all(seed: int, leaves_no_trace: bool = False) -> None:
     """Seeds the global generators. NumPy remembers that its own was seeded, unless the slower way is asked for."""
     random.seed(seed)
@@ -27,6 +32,13 @@ def seed_all(seed: int, leaves_no_trace: bool = False) -> None:
         np.random.seed(seed % 2**32)
     if generator := _torchs_generator():
         generator.manual_seed(seed)
+
+
+def seed_apart(seed: int, leaves_no_trace: bool = False) -> None:
+    """Seeds the global generators for data. With one seed, NumPy's and PyTorch's would give the same bits."""
+    seed_all(seed, leaves_no_trace)
+    if generator := _torchs_generator():
+        generator.manual_seed(mixed(seed, 1))
 
 
 @contextlib.contextmanager
@@ -40,10 +52,10 @@ def generators_restored() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def seeded(seed: int, leaves_no_trace: bool = False) -> Iterator[None]:
+def seeded(seed: int, leaves_no_trace: bool = False, is_apart: bool = False) -> Iterator[None]:
     """Runs a block with seeded global generators."""
     with generators_restored():
-        seed_all(seed, leaves_no_trace)
+        (seed_apart if is_apart else seed_all)(seed, leaves_no_trace)
         yield
 
 

@@ -10,8 +10,11 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
 from meshcut.data.cursor import Form, Offset
+from meshcut.data.items import END, Given, Item, Start
+from meshcut.data.looping import Home, Looping, Track
 from meshcut.data.placing import calling_block
-from meshcut.data.records import hash_record
+from meshcut.data.records import digests_of_rows, hash_record, without_first_rows
+from meshcut.data.seeding import salted
 from meshcut.data.stacking import Records, stacked
 from meshcut.errors import BadInput, DataFault
 from meshcut.support.plain_numbers import as_annotated
@@ -25,7 +28,7 @@ _recordings: dict[object, tuple[int, list["Source"]]] = {}
 class Source(abc.ABC):
     """Records in an order. A feed reads any source. One that knows its batch size is also a `batch` function."""
 
-    _working_state = ("opened_by",)
+    _working_state = ("opened_by", "home", "waited_s", "_first_state", "_collating")
     """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
     name: str | None = None
     """What a Schedule and `--place` know it by. In a Feed, its key counts."""
@@ -186,16 +189,43 @@ class Streamed(Source):
     """If it `is_shuffled`, so many records of a lane are shuffled at a time."""
     gives_batches = False
     """Whether it yields whole batches, even in a Feed."""
-    has_one_iterator = False
-    """Whether opening it may disturb a pass that is still open."""
+    joins_batches = False
+    """Whether the rest of a batch in which its place lies is filled from the next, so that all keep their size."""
     may_end_early = True
     """Whether nothing but its own iterator says where a pass ends."""
+    repeats_itself = False
+    """Whether it is not told its pass, and so is meant to give the same records in each."""
+    home = Home.FORK
+    waited_s = 0.0
+    """How long it has waited for replays."""
     opened_by: object = None
-    """Whatever has opened it last."""
+    """Whatever has opened it last in this process."""
 
     @abc.abstractmethod
-    def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
-        """Opens a pass at its start, or at a saved state. A state that gives other records, or raises, is not used."""
+    def loop(self, start: Start) -> Iterator[Item | None]:
+        """Yields its records from a start on, pass after pass (see items.py)."""
+
+    def digests(self, record: Any, digest: int) -> list[int]:
+        """Returns the running hash after each of the things in a record that a place counts."""
+        return digests_of_rows(record, digest) if self.gives_batches else [hash_record(record, digest)]
+
+    def rest(self, batch: Any, rows: int) -> Any:
+        """Returns a batch without its first rows."""
+        return without_first_rows(batch, rows)
+
+    def generators(self) -> list[Any]:
+        """Returns those that its loop keeps, beside the global ones."""
+        return []
+
+    @property
+    def marks_apart(self) -> int:
+        """It can skip only to a multiple of this many records."""
+        return self.window if self.is_shuffled else 1
+
+    @property
+    def has_one_iterator(self) -> bool:
+        """Whether opening it may disturb a pass that is still open."""
+        return self.home is Home.HERE
 
     @property
     def form(self) -> Form:
@@ -205,34 +235,38 @@ class Streamed(Source):
         return dict.fromkeys(lengths, self)
 
     def hash_of_first(self) -> int:
-        """Returns the first record's hash. It refuses a stream that begins otherwise when it is opened again."""
-        self.opened_by = None
-        first, again = (
-            [*map(hash_record, itertools.islice(self.open(0, 0, 0, None).records, _COMPARED_RECORDS))] for _ in range(2)
-        )
+        """Returns the hash of the first record or row. It refuses a stream that begins otherwise in another fork."""
+        count = 1 if self.gives_batches else _COMPARED_RECORDS
+        first, again = ([each.digests for each in self._first_ones(count)] for _ in range(2))
         if first != again:
             raise DataFault(
-                "A stream gives other records each time that it starts over, so a run could not go on after a failure. "
-                "Have it draw from `random`, `np.random` or `torch`, which Meshcut seeds, or from a generator that its "
-                "`__iter__` makes and seeds. Meshcut calls a dataset's `set_epoch` before each pass."
+                "The data gives other records each time that it starts over, so a run could not go on after a failure. "
+                "Have it draw from `random`, `np.random` or `torch`, which Meshcut seeds, or from a generator with a "
+                "seed. Meshcut calls `set_epoch` before each pass."
             )
-        return first[0] if first else hash_record(self.first())
+        return first[0][0]
 
     def first(self) -> Any:
         """Reads the first record of the first lane."""
-        self.opened_by = None
-        for record in self.open(0, 0, 0, None).records:
-            return record
-        raise DataFault(f"The {type(self).__name__} yields nothing. Check where it reads from.")
+        return self._first_ones(1)[0].record
+
+    def _first_ones(self, count: int) -> list[Given]:
+        looping, found = Looping(self, Track(), confirms_ends=False), list[Given]()
+        while len(found) < count and (given := looping.next()).record is not END:
+            found.append(given)
+        if not found:
+            raise DataFault(f"The {type(self).__name__} yields nothing. Check where it reads from.")
+        return found
 
 
 class Dealt(Streamed):
     """The documents of an indexed source, dealt out to its lanes in turn, since packing has to read them in order."""
 
-    may_end_early = False
+    may_end_early, home = False, Home.ANYWHERE
 
     def __init__(self, source: Indexed) -> None:
         self.source, self.lanes, self.same_everywhere = source, source.lanes, source.same_everywhere
+        self.is_in_a_feed = True
 
     def hash_records(self) -> int:
         return self.source.hash_records()
@@ -242,17 +276,13 @@ class Dealt(Streamed):
         own = self.source.form
         return Form(own.size, self.lanes, own.shuffle)
 
-    def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
-        size, index = self.source.examples_a_pass, int(state or lane)
-
-        def records() -> Iterator[Any]:
-            nonlocal index
-            while index < size:
-                (record,) = self.source.records([passes * size + index], seed)
-                index += self.lanes
-                yield record
-
-        return Opened(records(), lambda: b"%d" % index)
+    def loop(self, start: Start) -> Iterator[Item | None]:
+        size, first, seed = self.source.examples_a_pass, start.mark or start.lane, salted(start.seed, start.salt)
+        for passes in itertools.count(start.passes):
+            for index in range(first, size, self.lanes):
+                yield Item(self.source.records([passes * size + index], seed)[0], index + self.lanes)
+            yield Item(END)
+            first = start.lane
 
 
 def has_own_call(batch: object) -> bool:

@@ -2,6 +2,8 @@
 
 import copy
 import functools
+import itertools
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from fractions import Fraction
 from typing import Any
@@ -11,14 +13,16 @@ from msgspec.structs import replace
 
 from meshcut.data.corpus import hash_dataset, is_from_grain
 from meshcut.data.cursor import Cursor, Form, Offset, Place, Standing
-from meshcut.data.lanes import CALLED
+from meshcut.data.items import END, Item, Start
+from meshcut.data.kept_generators import Drawn, global_generators, kept_by
+from meshcut.data.looping import CALLED, Home
 from meshcut.data.mixture import Stage
 from meshcut.data.nests import leaves_in
-from meshcut.data.passes import SeededPass, for_pass, is_huggingface_stream, known_shuffles, open_plainly
+from meshcut.data.passes import FirstState, is_huggingface_stream, iterate, known_shuffles, parts_of_loader
 from meshcut.data.reader import Reader
-from meshcut.data.records import arrays_in, count_rows, digests_of_rows, has_rows, hash_record
-from meshcut.data.seeding import Generators, mixed, seeded
-from meshcut.data.sources import Opened, Streamed, positive
+from meshcut.data.records import arrays_in, count_rows, has_rows, hash_record
+from meshcut.data.seeding import mixed, salted, seed_apart
+from meshcut.data.sources import Streamed, positive
 from meshcut.errors import BadInput
 
 
@@ -34,6 +38,8 @@ class Stream(Streamed):
         shuffle: Whether each lane is shuffled, `window` records at a time. The order follows the run's seed.
         same_everywhere: As for `Rows`.
     """
+
+    joins_batches = True
 
     def __init__(
         self,
@@ -59,33 +65,68 @@ class Stream(Streamed):
             from meshcut.data import huggingface
 
             huggingface.require_lanes(data, self.lanes)
-        self.has_one_iterator = not (self._is_function or self.lanes > 1 or isinstance(data, list | tuple))
-        self.has_one_iterator &= not (is_from_grain(data) or hasattr(data, "load_state_dict"))
         self.may_be_ragged = is_huggingface_stream(data)
-        self._first_state: bytes | None = None
+        self.repeats_itself = not any(hasattr(data, name) for name in ("set_epoch", "load_state_dict"))
+        if type(data) in (list, tuple, range, np.ndarray):
+            self.home, self.may_end_early = Home.ANYWHERE, False
+        self._first_state = FirstState(data)
+        self._iterators_state = data.get_state() if isinstance(data, Iterator) and hasattr(data, "set_state") else None  # type: ignore[attr-defined]
         """Where the data begins, if it is an iterator that can be set back, as Grain's can."""
-        if isinstance(data, Iterator) and hasattr(data, "set_state"):
-            save = open_plainly(data, None).save
-            self._first_state, self.has_one_iterator = save() if save else None, True
         super().__init__()
 
-    def open(self, lane: int, passes: int, seed: int, state: bytes | None) -> Opened:
-        if self._first_state:
-            return open_plainly(self._data, state or self._first_state)
-        if isinstance(self._data, Iterator) and iter(self._data) is self._data:
+    def generators(self) -> list[Any]:
+        return kept_by(self._data, with_samplers=True)
+
+    def loop(self, start: Start) -> Iterator[Item | None]:
+        data, mark = self._data, start.mark
+        if isinstance(data, Iterator) and self._iterators_state is None and iter(data) is data:
             raise BadInput("A Stream must be able to start over after a failure. Give it a dataset, not an iterator.")
-        dataset = self._data
+        self._first_state.note() if start.is_in_a_fork else self._first_state.rewind()
+        is_plain = self.home is Home.ANYWHERE
+        kept, is_kept = Drawn([] if is_plain else kept_by(data)), not (self._is_function or self.lanes > 1)
+        for passes in itertools.count(start.passes):
+            dataset = data if is_plain else self._for_pass(start, passes)
+            drawn = Drawn([] if is_plain else global_generators())
+            own, of_globals, of_kept = mark or (None, {}, {})
+            if not mark or of_globals is None:  # The pass is at its start.
+                kept.apply(of_kept)
+            records = iterate(dataset, self._iterators_state if own is None else own)
+            if mark and of_globals is not None:
+                drawn.apply(of_globals)
+                kept.apply(of_kept)
+            save = getattr(records, "get_state", None) or getattr(dataset, "state_dict", None)
+            in_pass, is_empty = save and functools.partial(_mark, save, drawn, kept), True
+            for record in records:
+                is_empty = False
+                yield Item(record, in_pass)
+            if is_empty and passes and is_kept and (not mark or of_globals is None) and self._first_state.rewind():
+                yield from (Item(record, in_pass) for record in dataset)
+            remembers = is_kept and dataset is data and hasattr(data, "load_state_dict")
+            yield Item(END, functools.partial(_mark, save if remembers else None, None, kept))
+            mark = None
+
+    def _for_pass(self, start: Start, passes: int) -> Any:
+        """Returns the dataset to iterate, and seeds the global generators for it."""
+        dataset, seed = self._data, salted(start.seed, start.salt)
         if self._is_function:
-            with seeded(mixed(seed, passes)):
-                dataset = self._data(lane, self.lanes)
+            seed_apart(mixed(seed, passes))
+            dataset = self._data(start.lane, self.lanes)
         elif self.lanes > 1:
-            dataset = dataset.shard(self.lanes, lane)
-        dataset = for_pass(dataset, passes, seed, sets_epoch=not self.gives_batches)
-        if self.gives_batches:
-            return open_plainly(dataset, state)
+            dataset = dataset.shard(self.lanes, start.lane)
         # The user's own lanes may shuffle the files and then take their share, so all of those need the same seeds.
-        own = lane if is_huggingface_stream(self._data) else 0
-        return SeededPass(dataset, Generators.of_seed(mixed(seed, passes, own)), state).opened()
+        lane = start.lane if is_huggingface_stream(self._data) else 0
+        seed_apart(mixed(seed, passes, lane))
+        if is_huggingface_stream(dataset):
+            from meshcut.data import huggingface
+
+            return huggingface.for_pass(dataset, passes, start.seed, start.lane)
+        is_loader = isinstance(dataset, getattr(sys.modules.get("torch.utils.data"), "DataLoader", ()))
+        if is_loader and start.is_in_a_fork and dataset is self._data and passes == start.passes:
+            dataset._iterator = None  # Its workers are the parent's.
+        for each in parts_of_loader(dataset) if is_loader and not hasattr(dataset, "set_epoch") else [dataset]:
+            if hasattr(each, "set_epoch") and not is_huggingface_stream(each):
+                each.set_epoch(passes)
+        return dataset
 
     @property
     def form(self) -> Form:
@@ -103,8 +144,7 @@ class Stream(Streamed):
     def hash_records(self) -> int:
         """The rest of the records are vouched for by each lane's place."""
         corpus = self.hash_corpus() if is_from_grain(self._data) else 0
-        start = digests_of_rows(self.first(), 0)[0] if self.gives_batches else self.hash_of_first()
-        return hash_record([corpus, start])
+        return hash_record([corpus, self.hash_of_first()])
 
     @functools.cached_property
     def of_batches(self) -> "Stream":
@@ -152,6 +192,22 @@ class Stream(Streamed):
             return Reader(stages, Cursor(self.seed_of_calls, sources={name: Standing(None, whole.form, {0: place})}))
 
         return functools.cache(reader)
+
+
+class GrainBatches(Stream):
+    """A Grain pipeline that ends in batches, as a job's `batch`. They stay as they are."""
+
+    joins_batches = False
+
+    @property
+    def form(self) -> Form:
+        return Form(lanes=1, batch_size=-1)
+
+
+def _mark(save: Callable[[], Any] | None, drawn: Drawn | None, kept: Drawn) -> Any:
+    """Returns a dataset's own state, and those of the generators that have changed. A new pass has no `drawn`."""
+    found = save() if save else None, drawn.changes() if drawn else None, kept.changes()
+    return found if found[0] is not None or (found[2] and not drawn) else None
 
 
 def _first_row(leaf: Any) -> np.ndarray:

@@ -153,7 +153,7 @@ def compare_ends(
     if chain.is_empty:
         return None
     cursors = cursors or reading_data(job, lambda: converting.converted(job.batch, record.places, chain.last))
-    first = Reading(job.batch, cursors.first, on_progress)
+    first = Reading(job.batch, cursors.start, on_progress)
     is_marked = chain.first < chain.last and chain.first in chain.marks and first.can_make(chain.first - 1)
     if is_marked and link(0, hash_of_batch(batch_totals(job, chain.first, first, chain))) != chain.marks[chain.first]:
         return describe_change((chain.first, chain.first))
@@ -164,7 +164,7 @@ def compare_ends(
 def first_cursor(job: Any, record: DataRecord) -> Cursor:
     """Returns the cursor from which the batches of a commit's chain were made."""
     if record.cursors:
-        return record.cursors.first
+        return record.cursors.start
     return reading_data(job, lambda: converting.cursor_of_function(job.batch, record.places))
 
 

@@ -1,0 +1,242 @@
+"""Runs a generator in a fork of this process, which sends its items back. It runs as far ahead as a socket holds.
+
+The fork leads a process group, which ends with it. It ends when this process does, or when its `Fork` is dropped.
+"""
+
+import _thread
+import contextlib
+import gc
+import multiprocessing
+import os
+import select
+import signal
+import socket
+import struct
+import sys
+import time
+import traceback
+import warnings
+import weakref
+from collections.abc import Callable, Generator
+from pathlib import Path
+from typing import Any, NoReturn
+
+from meshcut.data import crossing, unsharing
+from meshcut.errors import MeshcutError
+
+POLL_S = 0.25
+_GRACE_S = 10.0
+"""A dropped fork gets so long to finish its item, since it may hold a lock on a file."""
+_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGCHLD}
+_HEAD, _READ_BYTES = struct.Struct("II"), 1 << 18
+_FUTEX_WAITS = (0x80, 0x89, 0x189)
+"""The operations with which a thread waits for another of its own process."""
+_ITEM, _ERROR, _STOP = range(3)
+_ends: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
+"""This process's ends of its forks' sockets."""
+
+
+class Died(MeshcutError):
+    """A fork has gone, or a worker of its own has. Its work can be done again."""
+
+    def __init__(self, message: str = "") -> None:
+        advice = "If memory or /dev/shm ran out, lower `num_workers`."
+        super().__init__(message or f"A process that reads the data has died, or its worker has died. {advice}")
+
+
+class NeedsThisProcess(Exception):
+    """A generator waits for threads that a fork lacks, such as JAX's, or has an item that cannot be pickled."""
+
+
+class Fork:
+    """The items of a generator. If `idle_s` is given, the fork ends once none has been taken for so long."""
+
+    def __init__(self, items: Callable[[], Generator[Any, None, None]], idle_s: float | None = None) -> None:
+        self._socket, other = socket.socketpair()
+        self._socket.settimeout(None)
+        self._buffer, self._waits = bytearray(), list[str]()
+        _ends.add(self._socket)
+        _flush_output()
+        mask, parent = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS), os.getpid()
+        try:
+            with other, warnings.catch_warnings():
+                warnings.filterwarnings("ignore", r".*fork\(\)")  # JAX warns of every fork.
+                self.pid = os.fork()
+                if not self.pid:
+                    _serve(other, items, idle_s, parent)
+            weakref.finalize(self, _dismiss, self._socket, self.pid, parent)
+            with contextlib.suppress(OSError):
+                os.setpgid(self.pid, self.pid)
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        self._parent, self._poll = parent, select.poll()
+        self._poll.register(self._socket, select.POLLIN)
+
+    def set_niceness(self, more: int) -> None:
+        """Gives the fork and its workers a priority below this process's, as far as the system allows."""
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PGRP, self.pid, os.nice(0) + more)
+
+    def is_ready(self, patience_s: float) -> bool:
+        """Waits for the next item to begin to come."""
+        if self._parent != os.getpid():  # This is a copy, in a process that the job has forked.
+            raise Died
+        if self._buffer or self._poll.poll(1000 * patience_s):
+            return True
+        if patience_s >= POLL_S:
+            self._require_alive()
+            waits, self._waits = self._waits, _endless_waits(self.pid)
+            if waits and waits == self._waits:
+                raise NeedsThisProcess
+        return False
+
+    def take(self) -> Any:
+        """Returns the next item, or raises what the generator has raised."""
+        size, count = _HEAD.unpack(self._read(_HEAD.size))
+        sizes = struct.unpack(f"{count}Q", self._read(8 * count)) if count else ()
+        pickled, buffers = self._read(size), [*map(self._read, sizes)]
+        try:
+            kind, content = crossing.loads(pickled, buffers)
+        except Exception as error:
+            raise NeedsThisProcess from error
+        if kind != _ITEM:
+            raise StopIteration if kind == _STOP else crossing.unpacked_error(content)
+        return content
+
+    def _read(self, size: int) -> bytearray:
+        while len(self._buffer) < size <= _READ_BYTES:
+            self._buffer += self._receive(lambda: self._socket.recv(_READ_BYTES))
+        found = self._buffer[:size]
+        del self._buffer[:size]
+        if len(found) == size:
+            return found
+        whole, filled = bytearray(size), len(found)
+        whole[:filled] = found
+        while filled < size:
+            filled += self._receive(lambda: self._socket.recv_into(memoryview(whole)[filled:]))  # noqa: B023
+        return whole
+
+    def _receive(self, receive: Callable[[], Any]) -> Any:
+        while not self._poll.poll(1000 * POLL_S):
+            self._require_alive()
+        with contextlib.suppress(ConnectionError):
+            if received := receive():
+                return received
+        raise Died
+
+    def _require_alive(self) -> None:
+        """Its workers keep the socket open."""
+        with contextlib.suppress(ChildProcessError):
+            if not os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) or self._poll.poll(0):
+                return
+        raise Died
+
+
+def _endless_waits(pid: int) -> list[str]:
+    """Describes a fork's threads if all but its watcher wait for each other with no time limit, and is empty if not."""
+    waits, others = [], 0
+    try:
+        for thread in sorted(Path(f"/proc/{pid}/task").iterdir()):
+            call = (thread / "syscall").read_text().split()
+            is_endless = len(call) > 4 and int(call[2], 16) in _FUTEX_WAITS and not int(call[4], 16)
+            is_endless = is_endless and "futex" in (thread / "wchan").read_text()
+            others += not is_endless
+            waits.append(
+                (thread / "status").read_text() if is_endless else ""
+            )  # It counts the times that it has woken.
+    except (OSError, ValueError):
+        return []
+    return [each.partition("voluntary_ctxt")[2] for each in waits] if others == 1 and len(waits) > 1 else []
+
+
+def _dismiss(own_end: socket.socket, pid: int, parent: int) -> None:
+    if parent == os.getpid():
+        with own_end, contextlib.suppress(OSError):
+            own_end.shutdown(socket.SHUT_RDWR)
+        with contextlib.suppress(RuntimeError):  # This process is exiting.
+            _thread.start_new_thread(_reap, (pid,))  # Unlike `threading`, it takes no lock inside a collection.
+
+
+def _reap(pid: int) -> None:
+    """The group is ended first, while no other can have its number."""
+    deadline, pause_s = time.monotonic() + _GRACE_S, 0.001
+    with contextlib.suppress(OSError):
+        while not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) and time.monotonic() < deadline:
+            time.sleep(pause_s := min(2 * pause_s, 0.1))
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+
+
+def _close_ends() -> None:
+    for each in list(_ends):
+        each.close()
+
+
+os.register_at_fork(after_in_child=_close_ends)
+
+
+def _flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(Exception):
+            stream.flush()
+
+
+def _serve(
+    sending: socket.socket, items: Callable[[], Generator[Any, None, None]], idle_s: float | None, parent: int
+) -> NoReturn:
+    def send(kind: int, content: Any) -> None:
+        pickled, buffers = crossing.dumps((kind, content))
+        sizes = struct.pack(f"{len(buffers)}Q", *(each.nbytes for each in buffers))
+        try:
+            for part in (_HEAD.pack(len(pickled), len(buffers)) + sizes + pickled, *buffers):
+                sending.sendall(part, socket.MSG_NOSIGNAL)
+        except OSError:
+            _end_group()
+
+    try:
+        os.setpgid(0, 0)
+        _thread.start_new_thread(_end_with, (parent, sending.fileno()))
+        sending.settimeout(idle_s)
+        _leave_parent()
+        for item in items():
+            try:
+                send(_ITEM, item)
+            except Exception:
+                raise NeedsThisProcess from None
+        send(_STOP, None)
+    except BaseException as error:
+        send(_ERROR, crossing.packed_error(error, traceback.extract_tb(error.__traceback__)))
+    finally:
+        _end_group()
+
+
+def _leave_parent() -> None:
+    gc.freeze()  # The parent's garbage may include iterators whose threads this process lacks.
+    signal.set_wakeup_fd(-1)
+    for each in _SIGNALS:  # Only the parent decides what a stop means.
+        signal.signal(each, signal.SIG_DFL if each in (signal.SIGTERM, signal.SIGCHLD) else signal.SIG_IGN)
+    signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS)
+    vars(multiprocessing.current_process())["_config"]["daemon"] = False
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)  # OpenMP's threads are gone.
+    unsharing.reopen_files()
+    unsharing.copy_shared_memory()
+
+
+def _end_with(parent: int, descriptor: int) -> None:
+    waiting = select.poll()
+    waiting.register(descriptor, select.POLLHUP)
+    while not waiting.poll(1000) and os.getppid() == parent:
+        pass
+    while os.getppid() == parent:
+        time.sleep(0.02)
+    os.killpg(0, signal.SIGKILL)
+
+
+def _end_group() -> NoReturn:
+    _flush_output()
+    if os.getpgrp() == os.getpid():
+        os.killpg(0, signal.SIGKILL)
+    os._exit(1)

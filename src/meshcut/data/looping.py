@@ -1,0 +1,347 @@
+"""Reads a loop (see items.py) from a place on, and sees to it that the records are those of the loop from its start.
+
+A loop that has skipped to its place gets a *prover*: a second fork, which replays the loop in full beside it. Once that
+has caught up, the two must have the same running hashes, and the prover takes over. A short replay is waited for, and
+then nothing is skipped.
+
+A stream may hide a passing error by ending early, or by leaving out a file. So a pass of a new length has ended only
+once a second reading ends there too, and the first pass that differs in length from the one before it gets a prover.
+"""
+
+import contextlib
+import enum
+import functools
+import itertools
+import logging
+import math
+import os
+import time
+import weakref
+import zlib
+from collections.abc import Callable, Generator
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import msgspec
+
+from meshcut.data import states
+from meshcut.data.cursor import Bookmark
+from meshcut.data.forks import POLL_S, Died, NeedsThisProcess
+from meshcut.data.items import END, Aim, Anchor, Given, Looper, Position, Start, given_by
+from meshcut.data.runs import Run
+from meshcut.errors import DataFault
+
+logger = logging.getLogger(__name__)
+
+PATIENCE_S = 2.0
+"""A source waits this long in all for replays, before it skips."""
+NICENESS = 5
+CALLED = "the Stream"
+"""The name of one that a function calls."""
+_MOST_PROVERS = 3
+_RETRIES, _MOST_RETRIED_S = 2, 1.0
+"""A reader may get through at a later try. So a pass that is this quick to read gets some more, in one process."""
+_unproven: "weakref.WeakSet[Looping]" = weakref.WeakSet()
+os.register_at_fork(after_in_child=_unproven.clear)
+
+
+class Home(enum.Enum):
+    """Where a loop runs."""
+
+    FORK = enum.auto()
+    HERE = enum.auto()
+    """In this process, since it cannot run in a fork. Nothing can replay it there."""
+    ANYWHERE = enum.auto()
+    """In this process, since it remembers nothing and draws nothing."""
+
+
+class Looped(Looper, Protocol):
+    """What `Looping` needs of a source. sources.py describes it."""
+
+    home: Home
+    waited_s: float
+    opened_by: object
+    may_end_early: bool
+    repeats_itself: bool
+
+    def generators(self) -> list[Any]: ...
+
+
+class StreamChanged(DataFault):
+    """A lane does not give the records that led to its place."""
+
+    def __init__(self, name: str) -> None:
+        rule = "Each pass must give the same ones whenever it is read."
+        advice = f"Put the data back, or say where it goes on, with --place {name}=keep, {name}=start or {name}=N."
+        subject, advice = ("A Stream", "") if name == CALLED else (f'"{name}"', f" {advice}")
+        super().__init__(f"{subject} does not give the records that the run has read from it. {rule}{advice}")
+
+
+class Disproved(DataFault):
+    """A replay has given other records than the run has trained on."""
+
+
+@dataclass(frozen=True)
+class Track:
+    """Says which lane is read, and for whom."""
+
+    name: str = CALLED
+    start: Start = Start()
+    """The very start of its loop."""
+    on_progress: Callable[[bool], None] = lambda is_behind: None
+    """It is called for each record that no batch takes yet, and told whether the run has already had that record."""
+    since: int = 0
+    """The `Cursor.since`."""
+    may_skip: bool = True
+
+
+class _Saved(msgspec.Struct, array_like=True, tag="loop"):
+    """The state in a bookmark."""
+
+    mark: bytes = b""
+    earlier: int = 0
+    length: int = 0
+    anchor: Anchor = (0, 0, 0)
+    since: int = -1
+
+
+class Looping:
+    """An open loop. It begins at a bookmark, or else at the start of a pass."""
+
+    def __init__(
+        self,
+        source: Looped,
+        track: Track,
+        passes: int = 0,
+        bookmark: Bookmark | None = None,
+        may_skip: bool = True,
+        confirms_ends: bool = True,
+    ) -> None:
+        self._source, self._track = source, track
+        self._may_skip = may_skip = (may_skip and track.may_skip) or source.home is not Home.FORK
+        self._confirms_ends = confirms_ends and source.may_end_early
+        saved = msgspec.msgpack.decode(zlib.decompress(bookmark.state), type=_Saved) if bookmark else _Saved()
+        self._anchor = (passes, bookmark.read, bookmark.digest) if bookmark else (passes, 0, 0)
+        self.at = Position(*self._anchor)
+        if saved.since == track.since:
+            self._anchor, self.at = saved.anchor, Position(*self._anchor, saved.earlier, saved.length)
+        self._mark, self._token = saved.mark, object()
+        self._starts = [(self.at, saved.mark)]
+        """Where it could skip to in this pass."""
+        self._prover: Run | None = None
+        self._provers, self._has_skipped, self._has_varied = 0, False, False
+        self._run: Run | None = None
+        self._reopen(self._starts if may_skip else [], then_replays=not may_skip)
+
+    @property
+    def is_disturbed(self) -> bool:
+        """Whether the user's own objects have been used for another reading since."""
+        return self._source.home is Home.HERE and self._source.opened_by is not self._token
+
+    def state(self) -> bytes:
+        """Returns that of a bookmark at its position, or nothing if it could not skip there."""
+        if not (self._mark or (self.at.passes and not self.at.read)):
+            return b""
+        saved = _Saved(self._mark, self.at.earlier, self.at.length, self._anchor, self._track.since)
+        return zlib.compress(msgspec.msgpack.encode(saved), 1)
+
+    def next(self) -> Given:
+        """Returns the next record, or `END`, after which the next pass begins."""
+        given = self._take()
+        if given.record is END and self._confirms_ends and 0 < self.at.read != self.at.length:
+            given = self._read_again() or given
+        before, self.at, self._mark = self.at, given.after, given.mark
+        if given.record is END:
+            self._starts = [(self.at, given.mark)]
+            self._after_a_pass(before)
+        elif given.mark:
+            self._starts = [*self._starts[:1], *self._starts[1:][-1:], (self.at, given.mark)]
+        if self._prover:
+            self._hear_prover(0.0)
+        return given
+
+    def settle(self) -> None:
+        """Waits until all that it has given is proved."""
+        self._hear_prover(math.inf)
+
+    def _take(self) -> Given:
+        for is_last in (False, True):
+            try:
+                assert self._run
+                return self._run.take(self._track.on_progress)
+            except NeedsThisProcess:
+                self._source.home = Home.HERE
+            except Died:
+                if is_last:
+                    raise
+            self._reopen(self._starts[-2::-1] or self._starts if self._may_skip else [], then_replays=True)
+        assert self._run
+        return self._run.take(self._track.on_progress)
+
+    def _start(self, at: Position, mark: bytes, retries: int = 0) -> Run:
+        """Starts the loop at a position that it skips to. It gives nothing before the present one."""
+        source, is_forked = self._source, self._source.home is Home.FORK
+        start = self._track.start._replace(passes=at.passes, mark=states.decode(mark) if mark else None)
+        giving = functools.partial(_giving, source, start._replace(is_in_a_fork=is_forked), at, self._anchor, retries)
+        if source.home is Home.HERE:
+            source.opened_by = self._token
+        return Run(giving, self.at, is_forked, source.generators() if source.home is Home.HERE else None)
+
+    def _arrived(self, at: Position, mark: bytes, retries: int = 0) -> Run | None:
+        """Returns a run that has come to the present position from an earlier one, if it has had the same records."""
+        run = self._start(at, mark, retries)
+        is_same = at == self.at or run.take(self._track.on_progress).after.agrees_with(self.at)
+        return run if is_same else None
+
+    def _reopen(self, starts: list[tuple[Position, bytes]], then_replays: bool) -> None:
+        """Takes the first of these starts that leads to the present position. In a fork, the last resort is a replay."""
+        self._run = None
+        try:
+            skips = [(at, mark) for at, mark in starts if at[:2] != (0, 0)]
+            if skips and self._source.home is Home.FORK and not self._prover:
+                self._start_prover()
+                if self._hear_prover_for_a_while(is_trained_on=then_replays):
+                    return
+            for at, mark in skips:
+                self._has_skipped = True
+                with contextlib.suppress(Exception) if then_replays else contextlib.nullcontext():
+                    if run := self._arrived(at, mark):
+                        self._run = run
+                        return
+            self._drop_prover()
+            is_here = self._source.home is not Home.FORK and self.at.passes
+            self._run = self._arrived(Position(self.at.passes, 0, 0, *self.at[3:]) if is_here else Position(), b"")
+        except NeedsThisProcess:
+            self._source.home = Home.HERE
+            self._drop_prover()
+            return self._reopen(starts, then_replays)
+        if not self._run:
+            raise StreamChanged(self._track.name)
+
+    def _read_again(self) -> Given | None:
+        """Returns the next record, if another reading of the pass goes on where this one has ended."""
+        is_forked, began = self._source.home is Home.FORK, time.monotonic()
+        starts = [*(self._starts[-2::-1] or self._starts), *[(Position(), b"")] * is_forked]
+        run, (at, mark) = None, starts[0]
+        for at, mark in dict.fromkeys(starts):
+            if self._has_varied and at.passes < self.at.passes:
+                return None  # It remembers its passes and differs in length, so each would need a replay of all.
+            with contextlib.suppress(Exception) if (at, mark) != starts[-1] else contextlib.nullcontext():
+                if run := self._arrived(at, mark):
+                    break
+        is_quick = is_forked and self._source.repeats_itself and time.monotonic() - began < _MOST_RETRIED_S
+        if is_quick and (not run or run.peek(self._track.on_progress).record is END):
+            at, mark = self._starts[0]
+            run = self._arrived(at, mark, _RETRIES) or run
+        if not run:
+            raise StreamChanged(self._track.name)
+        given = run.take(self._track.on_progress)
+        if given.record is not END or not is_forked:
+            self._run = run
+        if given.record is END:
+            return None
+        logger.warning(
+            '"%s" has ended early, after %d records. A second reading goes on.', self._track.name, self.at.read
+        )
+        if is_forked and at[:2] != (0, 0) and not self._prover:
+            self._start_prover()
+        return given
+
+    def _after_a_pass(self, end: Position) -> None:
+        if self._source.home is not Home.FORK or not self._confirms_ends:
+            return
+        if end.length not in (0, end.read) and not self._has_varied:
+            self._has_varied = True
+            if not self._prover:
+                self._start_prover()
+            self._hear_prover_for_a_while(is_trained_on=True)
+        if self._prover and self._has_skipped and not self._begins_as_a_fresh_one():
+            self.settle()
+        self._has_skipped = False
+
+    def _begins_as_a_fresh_one(self) -> bool:
+        """A state that a dataset has loaded may outlast its pass, and make the next one begin in its middle."""
+        with contextlib.suppress(Exception):
+            assert self._run
+            own, fresh = (x.peek(self._track.on_progress) for x in (self._run, self._start(self.at, b"")))
+            return own.after == fresh.after
+        return False
+
+    def _start_prover(self) -> None:
+        self._prover = self._start(Position(), b"")
+        assert self._prover.fork
+        self._prover.fork.set_niceness(NICENESS)
+        _unproven.add(self)
+
+    def _drop_prover(self) -> None:
+        self._prover = None
+        _unproven.discard(self)
+
+    def _hear_prover_for_a_while(self, is_trained_on: bool) -> bool:
+        began = time.monotonic()
+        try:
+            self._hear_prover(max(PATIENCE_S - self._source.waited_s, 0.0))
+        except Disproved:
+            if is_trained_on:
+                raise
+            raise StreamChanged(self._track.name) from None
+        finally:
+            self._source.waited_s += time.monotonic() - began
+        return not self._prover
+
+    def _hear_prover(self, patience_s: float) -> None:
+        """Lets the prover take over, if it comes to the present position in time."""
+        deadline = time.monotonic() + patience_s
+        while prover := self._prover:
+            prover.aim.move_to(self.at)
+            try:
+                while not prover.is_ready(max(min(deadline - time.monotonic(), POLL_S), 0.0)):
+                    prover.tell_progress(self._track.on_progress, is_behind=patience_s == math.inf)
+                    if time.monotonic() >= deadline:
+                        return
+                after = prover.take(self._track.on_progress).after
+            except NeedsThisProcess:
+                return self._drop_prover_for_good()
+            except Exception:
+                if (provers := self._provers + 1) >= _MOST_PROVERS:
+                    raise
+                self._provers = provers
+                self._start_prover()
+                continue
+            if after.is_before(self.at):
+                deadline = max(deadline, time.monotonic() + POLL_S)  # It is only a few records behind.
+                continue
+            if not after.agrees_with(self.at):
+                raise Disproved(
+                    f'when "{self._track.name}" is read from its start, it does not give the records that the run has '
+                    "had. Its files have changed or were away, or it remembers something that a skip to its place loses"
+                )
+            assert prover.fork
+            prover.fork.set_niceness(0)
+            self._run, self._has_skipped = prover, False
+            self._drop_prover()
+
+    def _drop_prover_for_good(self) -> None:
+        self._source.home = Home.HERE
+        self._drop_prover()
+        self._reopen(self._starts[::-1], then_replays=True)
+
+
+def settle() -> None:
+    """Waits until all that this process's loops have given is proved."""
+    for each in list(_unproven):
+        each.settle()
+
+
+def is_settled() -> bool:
+    """Returns whether all that this process's loops have given is proved."""
+    return not _unproven
+
+
+def _giving(
+    source: Looper, start: Start, at: Position, anchor: Anchor, retries: int, aim: Aim
+) -> Generator[Given, None, None]:
+    for _ in range(retries):
+        for _item in itertools.takewhile(lambda item: not item or item.batch is not END, source.loop(start)):
+            aim.count()
+    yield from given_by(source, start, at, anchor, aim)

@@ -1,0 +1,98 @@
+"""Runs a loop once, from some start: in a fork if it can, and otherwise in this process."""
+
+import collections
+import contextlib
+import functools
+import time
+from collections.abc import Callable, Generator, Iterator
+from contextvars import ContextVar
+from typing import Any
+
+from meshcut.data.forks import POLL_S, Fork
+from meshcut.data.items import END, Aim, Given, Position
+from meshcut.data.kept_generators import Drawn, global_generators
+from meshcut.data.placing import making, own_block
+from meshcut.data.records import detached
+from meshcut.errors import DataFault
+
+_MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
+"""Exchanging the generators takes 0.4 ms, so quick records are read many at a time. That changes no record."""
+_MOST_TOLD = 100
+_IDLE_S = 60.0
+"""A fork that was wanted only for the shapes of some batches ends after so long without a request."""
+
+Giving = Callable[[Aim], Generator[Given, None, None]]
+
+guard: ContextVar[Callable[[Iterator[Any]], Iterator[Any]]] = ContextVar("guard", default=iter)
+"""A front end's rules for the code that makes batches. A fork takes its items through this."""
+
+
+class Run:
+    """The items of a loop, from the first that reaches an aim. Without `here`, it runs in a fork.
+
+    `here` are the generators that the loop keeps, if it may draw at all.
+    """
+
+    def __init__(self, giving: Giving, aim: Position, is_forked: bool, here: list[Any] | None = None) -> None:
+        self.aim, self._told, self._waiting = Aim(aim), 0, collections.deque[Given | Exception]()
+        self.fork: Fork | None = None
+        if is_forked:
+            block = own_block()
+            items = functools.partial(_in_a_fork, giving, self.aim)
+            self.fork = Fork(items, _IDLE_S if block and block.number is None else None)
+        else:
+            self._items, self._at_once = giving(self.aim), 1
+            self._drawn = Drawn([] if here is None else [*global_generators(), *here])
+            self._states = self._drawn.states()
+
+    def is_ready(self, patience_s: float = 0.0) -> bool:
+        """Waits for the next item."""
+        return bool(self._waiting) or not self.fork or self.fork.is_ready(patience_s)
+
+    def peek(self, on_progress: Callable[[bool], None]) -> Given:
+        """Returns the next item. `on_progress` hears of the records that are passed over on the way."""
+        while not self.is_ready(POLL_S):
+            self.tell_progress(on_progress)
+        if not self._waiting:
+            try:
+                self._waiting.extend([self.fork.take()] if self.fork else self._read_here())
+            except StopIteration:
+                raise DataFault("The data has no further batch.") from None
+        if isinstance(first := self._waiting[0], Exception):
+            raise first
+        return first
+
+    def take(self, on_progress: Callable[[bool], None]) -> Given:
+        """Returns the next item, and goes on."""
+        given = self.peek(on_progress)
+        self._waiting.popleft()
+        return given
+
+    def tell_progress(self, on_progress: Callable[[bool], None], is_behind: bool = True) -> None:
+        told, self._told = self._told, self.aim.passed_over
+        for _ in range(min(self._told - told, _MOST_TOLD)):
+            on_progress(is_behind)
+
+    def _read_here(self) -> list[Given | Exception]:
+        """An error waits until the records before it have been given. So does the next pass."""
+        found, began = list[Given | Exception](), time.monotonic()
+        with self._drawn.restored():
+            self._drawn.put(self._states)
+            try:
+                for given in self._items:
+                    found.append(given if given.record is END else given._replace(record=detached(given.record)))
+                    if given.record is END or len(found) >= self._at_once:
+                        break
+            except Exception as error:
+                found.append(error)
+            self._states = self._drawn.states()
+        if self._states and time.monotonic() - began < _ENOUGH_S:
+            self._at_once = min(2 * self._at_once, _MOST_AT_ONCE)
+        if not found:
+            raise StopIteration
+        return found
+
+
+def _in_a_fork(giving: Giving, aim: Aim) -> Generator[Given, None, None]:
+    with making(None), contextlib.closing(giving(aim)) as items:
+        yield from guard.get()(items)
