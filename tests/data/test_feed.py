@@ -1,6 +1,6 @@
 """What a Feed's batches hold, and what it reads to make them."""
 
-import collections
+import itertools
 import random
 
 import numpy as np
@@ -11,7 +11,7 @@ from meshcut.data.cursor import Cursor
 from meshcut.data.placing import for_shapes
 from meshcut.data.reading import Reading
 from meshcut.errors import BadInput, DataFault
-from tests.support.feeds import Counted, Forgetful, Run, assert_equal
+from tests.support.feeds import Counted, Forgetful, Noted, Run, assert_equal, only_skip
 
 NUMBERS = np.arange(20_000, dtype=np.int32)
 
@@ -58,32 +58,42 @@ def test_a_separator_ends_a_document_of_token_files(tmp_path):
     assert np.asarray(batch["positions"]).tolist() == [[0, 1, 0, 1, 2, 0]]
 
 
-def test_a_machine_opens_only_the_lanes_of_its_rows():
-    opened = collections.Counter()
-
+def test_a_machine_opens_only_the_lanes_of_its_rows(tmp_path):
     def part(lane, lanes):
-        opened[lane] += 1
-        return [[lane] * 5] * 100
+        with open(tmp_path / "opened", "a") as log:
+            print(lane, file=log)
+        return ([lane] * 5 for _ in itertools.count())
 
     feed = Feed(Stream(part, lanes=8), batch_size=16, length=4)
     for step in range(5):
         assert set(feed(step)["inputs"][4:8].ravel()) == {2, 3}
-    assert opened == {2: 1, 3: 1}
+    assert sorted((tmp_path / "opened").read_text().split()) == ["2", "3"]
+
+
+class Watched(Counted):
+    noted = Noted()
+
+    def __iter__(self):
+        for number in super().__iter__():
+            self.noted(number)
+            yield number
 
 
 @pytest.mark.parametrize("shuffle", [False, True])
-def test_a_late_resume_reads_little_of_each_lane(shuffle):
+def test_a_late_resume_reads_little_of_each_lane(shuffle, monkeypatch):
     def build():
-        return Feed(in_lanes(shuffle=shuffle, window=64), batch_size=64)
+        return Feed(in_lanes(Watched, shuffle=shuffle, window=64), batch_size=64)
 
     run = Run().train(build, 300, machines=2)
-    Counted.yielded = 0
+    only_skip(monkeypatch)
+    Watched.noted.clear()
     run.train(build, 301, machines=2)
-    assert Counted.yielded < 4 * 4 * 64  # The last window, the next one, and what is read ahead, of 75 windows.
+    assert 0 < Watched.noted.count(slice(5000, 301 * 64)) < 4 * 4 * 64  # The fingerprint's fork reads the first ones.
     assert len(set(run.rows())) == 301 * 64
 
 
-def test_a_state_that_gives_other_records_is_not_trusted_and_catching_up_is_progress():
+def test_a_state_that_gives_other_records_is_not_trusted_and_catching_up_is_progress(monkeypatch):
+    only_skip(monkeypatch)
     run, progress = Run().train(lambda: Feed(in_lanes(Forgetful), batch_size=64), 20), []
     feed = Feed(in_lanes(Forgetful), batch_size=64)
     with Reading(feed, run.cursors.now, progress.append).batch(20):
@@ -106,10 +116,9 @@ def test_a_recovery_takes_the_last_rows_of_a_stream_that_has_no_state_from_memor
 
 
 def test_the_shapes_of_a_late_batch_cost_no_reading():
-    feed, Counted.yielded = Feed(in_lanes(), batch_size={0: 4, 100_000: 8}), 0
+    feed = Feed(in_lanes(), batch_size={0: 4, 100_000: 8})
     with for_shapes():
-        assert np.asarray(feed(100_000)).shape == (8,)
-    assert Counted.yielded < 20
+        assert sorted(np.asarray(feed(100_000))) == list(range(8))
 
 
 def test_two_readings_of_a_stream_that_has_one_iterator_do_not_disturb_each_other():

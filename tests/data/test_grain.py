@@ -6,11 +6,12 @@ import pytest
 
 from meshcut.data.feed import Feed
 from meshcut.data.for_jax import as_batch_function
+from meshcut.data.reader import Reader
 from meshcut.errors import BadInput
-from tests.support.feeds import Run, assert_equal
+from tests.support.feeds import Noted, Run, assert_equal, only_skip
 
 COUNT = 1003
-mapped = []
+mapped = Noted()
 
 
 def example(number):
@@ -18,7 +19,7 @@ def example(number):
 
 
 def parse(number):
-    mapped.append(number)
+    mapped(number)
     return example(number)
 
 
@@ -54,16 +55,28 @@ BATCHES = {
 
 
 @pytest.mark.parametrize("name", BATCHES)
-def test_batches_go_on_through_passes_and_resumes(name):
+def test_batches_go_on_through_passes_and_resumes(name, monkeypatch):
     def build():
         return as_batch_function(BATCHES[name]())
 
-    wanted = np.concatenate([batch["id"] for batch in BATCHES[name]()]).tolist()
+    wanted = [batch["id"].tolist() for batch in BATCHES[name]()]
     run = Run().train(build, 110, machines=2, faults=[52])
-    mapped.clear()
-    run.train(build, 111)
-    assert name == "map" or len(mapped) < 400  # A MapDataset reads 500 batches ahead.
-    assert run.train(build, 140, faults=[128]).rows("id") == (2 * wanted)[: 140 * 8]
+    with monkeypatch.context() as patch:
+        only_skip(patch)
+        feed = build()
+        reader = Reader(feed.stages, run.cursors.now)
+        mapped.clear()
+        assert reader.lane("data", 0).read(110)[0][0]["id"].tolist() == wanted[110]
+        assert not mapped.count(np.ravel(wanted[:95]))
+    run.train(build, 140, faults=[128])
+    assert [batch["id"].tolist() for batch in run.batches] == (2 * wanted)[:140]
+
+
+def test_batches_of_any_sizes_stay_as_they_are():
+    sizes = [(4, 3), (3, 5), (6, 2), (2, 2)]
+    pipeline = grain.MapDataset.source(sizes).map(np.ones)
+    run = Run().train(lambda: as_batch_function(pipeline), 3).train(lambda: as_batch_function(pipeline), 8)
+    assert [batch.shape for batch in run.batches] == 2 * sizes
 
 
 def test_batches_that_are_more_than_rows_pass_as_they_are():

@@ -10,17 +10,18 @@ import pytest
 
 from meshcut.data.feed import Feed
 from meshcut.data.for_jax import as_batch_function
+from meshcut.data.reader import Reader
 from meshcut.data.streams import Stream
 from meshcut.errors import BadInput
-from tests.support.feeds import Run, assert_equal
+from tests.support.feeds import Noted, Run, assert_equal, only_skip
 
 datasets = pytest.importorskip("datasets")
 FILES, ROWS = 4, 300
-mapped = []
+mapped = Noted()
 
 
 def noted(example):
-    mapped.append(example["id"])
+    mapped(int(example["id"]))
     return example
 
 
@@ -73,17 +74,26 @@ def feed_of(make, **options):
     return lambda: Feed(Stream(make(), **options), batch_size=8)
 
 
+def read_again(run, build):
+    """Returns how many of the records that a run has had are read on the way to its next batch."""
+    reader = Reader(build().stages, run.cursors.now)
+    mapped.clear()
+    reader.lane("data", 0).read(run.cursors.step)
+    return mapped.count(np.unique(run.rows("id")))
+
+
 @pytest.mark.parametrize("name", PIPELINES)
-def test_a_stream_resumes_exactly_and_without_reading_its_pass_again(load, name):
+def test_a_stream_resumes_exactly_and_without_reading_its_pass_again(load, name, monkeypatch):
+    only_skip(monkeypatch)
+
     def make():
         return PIPELINES[name](load()).map(noted)
 
     wanted, run = [int(example["id"]) for example in make()], Run()
     for steps in (3, 41, 77, 90):
         run.train(feed_of(make), steps, faults=[steps - 1])
-    mapped.clear()
+    assert read_again(run, feed_of(make)) < 300
     assert run.train(feed_of(make), 91).rows("id") == wanted[: 91 * 8]
-    assert len(mapped) < 300
 
 
 @pytest.mark.parametrize("name", ["shuffled", "interleaved"])
@@ -132,6 +142,15 @@ def test_lanes_are_refused_if_each_would_count_records_for_itself(load, hold_out
         Stream(hold_out(load()).map(noted), lanes=4)
 
 
+def test_each_lane_of_a_mixture_draws_its_own_corpora():
+    def corpus(first):
+        return datasets.Dataset.from_dict({"id": range(first, first + 800)}).to_iterable_dataset(num_shards=8)
+
+    mixed = datasets.interleave_datasets([corpus(0), corpus(1000)], probabilities=[0.5, 0.5], seed=0)
+    ids = Run().train(feed_of(lambda: mixed, lanes=8), 20).train(feed_of(lambda: mixed, lanes=8), 40).rows("id")
+    assert np.isin((np.reshape(ids, (40, 8)) >= 1000).sum(1), (0, 8)).sum() < 5 and len(set(ids)) == 320
+
+
 def test_the_lanes_of_a_generator_function_agree_on_a_shuffle_of_the_files():
     def lane_of(lane, lanes):
         firsts = list(range(0, 8 * ROWS, ROWS))
@@ -151,12 +170,12 @@ def test_the_place_is_not_kept_in_another_shuffle(load, change):
         Run().train(build(), 3).train(build(**change), 6, place={"data": "keep"})
 
 
-def test_a_map_may_draw_from_the_global_generators(load):
+def test_a_map_may_draw_from_the_global_generators(load, monkeypatch):
+    only_skip(monkeypatch)
     build = feed_of(lambda: load().map(noted).map(lambda _: {"noise": random.random() + np.random.rand()}))
     run = Run().train(build, 120)
-    mapped.clear()
+    assert read_again(run, build) < 900
     run.train(build, 121)
-    assert len(mapped) < 900
     assert_equal(run.batches, Run().train(build, 121).batches)
 
 

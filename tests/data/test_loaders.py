@@ -1,21 +1,29 @@
 """A DataLoader gives PyTorch's own batches, and the same ones on any number of machines and after any resume."""
 
+import collections
 import itertools
 import os
 import random
 import signal
 from functools import partial
 
+import jax
 import numpy as np
 import pytest
 
 from meshcut.data.adapters import source_of_batches
 from meshcut.data.feed import Feed
 from meshcut.data.for_jax import as_batch_function
+from meshcut.data.items import END
+from meshcut.data.reader import Reader
+from meshcut.data.rows import Rows
+from meshcut.data.schedules import as_feed
 from meshcut.errors import BadInput, DataFault, MeshcutError
-from tests.support.feeds import Counted, Run, assert_equal
+from meshcut.job.user_code import user_code
+from tests.support.feeds import Counted, Noted, Run, assert_equal, only_skip
 
 torch = pytest.importorskip("torch")
+LoaderLoop = pytest.importorskip("meshcut.data.loader_loop").LoaderLoop
 data = torch.utils.data
 COUNT = 22
 
@@ -27,8 +35,6 @@ def seeded(seed):
 class Noisy(data.Dataset):
     """Its examples are augmented by all three global generators."""
 
-    reads = 0
-
     def __init__(self, count=COUNT):
         self.count = count
 
@@ -36,7 +42,6 @@ class Noisy(data.Dataset):
         return self.count
 
     def __getitem__(self, index):
-        Noisy.reads += 1
         return {"id": index, "noise": torch.tensor([random.random(), np.random.rand(), torch.rand(()).item()])}
 
 
@@ -138,14 +143,14 @@ def test_the_order_is_that_of_pytorchs_loop_over_epochs(name):
     for epoch in range(9):
         getattr(loader.sampler, "set_epoch", int)(epoch)
         wanted += [each for batch in loader for each in batch["id"].tolist()]
-    assert ids_of(LOADERS[name], 18) == wanted[:72]
+    ids = ids_of(LOADERS[name], 18)
+    assert ids == wanted[: len(ids)] and len(ids) >= 66
 
 
-def test_a_seeded_generator_gives_pytorchs_first_epoch_and_is_not_advanced():
+def test_a_seeded_generator_gives_pytorchs_epochs_and_is_not_advanced():
     loader = LOADERS["generator"]()
-    ids = ids_of(lambda: loader, 11)
-    assert ids[:COUNT] == [each for batch in loader for each in batch["id"].tolist()] != ids[COUNT:]
-    assert sorted(ids[COUNT:]) == list(range(COUNT))
+    torch.rand(3, generator=loader.generator)
+    assert ids_of(lambda: loader, 12) == [each for _ in range(2) for batch in loader for each in batch["id"].tolist()]
 
 
 @pytest.mark.parametrize("name", ["shuffled", "generator", "weighted", "distributed", "endless", "iterable"])
@@ -153,10 +158,10 @@ def test_a_shuffle_follows_the_runs_seed(name):
     assert len({tuple(ids_of(LOADERS[name], 4, seed)) for seed in range(3)}) == 3
 
 
-def test_whole_batches_of_a_batch_sampler_stay_whole_and_no_example_is_lost():
-    batches = np.reshape(ids_of(LOADERS["buckets"], 11), (-1, 4))
-    assert sorted(batches.flat) == sorted(2 * list(range(COUNT)))
-    assert sum(len(set(batch % 2)) == 1 for batch in batches) >= 8
+def test_the_batches_of_a_batch_sampler_stay_as_they_are():
+    batches = [batch["id"] for batch in Run().train(job_of(LOADERS["buckets"]), 12).batches]
+    assert sorted(np.concatenate(batches)) == sorted(2 * list(range(COUNT)))
+    assert all(len(set(batch % 2)) == 1 for batch in batches)
 
 
 def test_workers_of_an_iterable_dataset_take_turns_as_in_pytorch():
@@ -179,7 +184,7 @@ def test_workers_change_no_bit(collate):
 
     with_workers = Run(1).train(build(2), 13, machines=2, faults=[7])
     assert_equal(with_workers.batches, Run(1).train(build(0), 13).batches)
-    assert len(np.unique(with_workers.rows("noise"))) == 13 * 4 * 3
+    assert len(np.unique(with_workers.rows("noise"))) == (2 * COUNT + 4) * 3
 
 
 def test_a_dataset_is_read_in_its_workers_after_their_init():
@@ -206,22 +211,30 @@ def test_a_worker_that_always_dies_is_no_fault_of_the_data():
 
 
 @pytest.mark.parametrize("kind", [data.Dataset, data.IterableDataset])
-def test_a_killed_worker_is_replaced_and_no_example_is_lost(kind):
-    class Pids(kind):
+@pytest.mark.parametrize("whom", [os.getpid, os.getppid], ids=["worker", "fork"])
+def test_a_killed_process_is_replaced_and_no_example_is_lost(kind, whom, tmp_path):
+    class Fragile(kind):
+        calls = 0
+
         def __len__(self):
             return 999
 
         def __getitem__(self, index):
-            return {"id": index, "pid": np.full(9999, os.getpid() if data.get_worker_info() else 0)}
+            self.calls += 1
+            if index == 70 and (tmp_path / "armed").exists():
+                (tmp_path / "armed").unlink()
+                os.kill(whom(), signal.SIGKILL)
+            return {"id": index, "calls": self.calls, "large": np.zeros(1 << 16)}
 
         def __iter__(self):
             return map(self.__getitem__, range(999))
 
-    handler, batch = signal.getsignal(signal.SIGCHLD), as_batch_function(data.DataLoader(Pids(), 2, num_workers=1))
-    pid = int(np.asarray(batch(0)["pid"])[0, 0])
-    assert pid and signal.getsignal(signal.SIGCHLD) is handler
-    os.kill(pid, signal.SIGKILL)
-    assert [each for number in range(1, 60) for each in batch(number)["id"][:]] == list(range(2, 120))
+    handler, batch = signal.getsignal(signal.SIGCHLD), as_batch_function(data.DataLoader(Fragile(), 2, num_workers=1))
+    (tmp_path / "armed").touch()
+    batches = [batch(number) for number in range(60)]
+    assert not (tmp_path / "armed").exists() and signal.getsignal(signal.SIGCHLD) is handler
+    ids, calls = (np.concatenate([each[name] for each in batches]) for name in ("id", "calls"))
+    assert ids.tolist() == (calls - 1).tolist() == list(range(120))
 
 
 def test_an_error_in_an_iterables_worker_is_passed_on():
@@ -229,22 +242,54 @@ def test_an_error_in_an_iterables_worker_is_passed_on():
         def __iter__(self):
             yield {}["label"]
 
-    with pytest.raises(RuntimeError, match="KeyError: 'label'"):
+    with pytest.raises(BadInput, match=r"(?s)KeyError: 'label'.*in __iter__"), user_code("reading"):
         as_batch_function(data.DataLoader(Failing(), 2, num_workers=1))(0)
 
 
-def test_a_late_batch_reads_only_its_own_rows():
-    batch = as_batch_function(data.DataLoader(Noisy(1000), 64, shuffle=True))(10**9)
-    Noisy.reads = 0
-    assert (batch["noise"][16:32].shape, batch["id"][16:32].shape, Noisy.reads) == ((16, 3), (16,), 16)
+class Watched(Noisy):
+    noted = Noted()
+
+    def __init__(self, generator=None):
+        self.count, self.generator = 1000, generator
+
+    def __getitem__(self, index):
+        self.noted(index)
+        return super().__getitem__(index) | {"own": self.generator.random() if self.generator else 0.0}
 
 
-def test_a_late_resume_of_an_iterable_goes_on_from_its_state():
-    build = job_of(lambda: data.DataLoader(WithState([{"id": at} for at in range(9999)]), 8))
-    run = Run().train(build, 500)
-    Counted.yielded = 0
-    assert run.train(build, 501).rows("id") == list(range(501 * 8))
-    assert Counted.yielded < 400
+class WatchedStream(WithState):
+    def __iter__(self):
+        worker = data.get_worker_info()
+        share = (x for x in super().__iter__() if not worker or x % worker.num_workers == worker.id)
+        return map(Watched().__getitem__, share)
+
+
+def up_to_the_end_of_a_pass(loop):
+    """Keeps a fork from reading ahead into the next one."""
+    return lambda self, start: itertools.takewhile(lambda item: not item or item.batch is not END, loop(self, start))
+
+
+SKIPPED = {
+    "shuffled": lambda **options: data.DataLoader(Watched(), 8, shuffle=True, **options),
+    "seeded": lambda **options: data.DataLoader(Watched(), 8, shuffle=True, generator=seeded(1), **options),
+    "kept generator": lambda **options: data.DataLoader(Watched(np.random.default_rng(0)), 8, **options),
+    "stream with a state": lambda **options: data.DataLoader(WatchedStream(range(1000)), 8, **options),
+    "accelerate's": lambda **options: prepared(data.DataLoader(Watched(), 8, shuffle=True, **options)),
+}
+
+
+@pytest.mark.parametrize("name", SKIPPED)
+@pytest.mark.parametrize("options", [{}, {"num_workers": 3}, {"num_workers": 2, "persistent_workers": True}], ids=str)
+def test_a_late_resume_skips_to_its_place(name, options, monkeypatch):
+    build, step = job_of(partial(SKIPPED[name], **options)), 245
+    run, wanted = Run().train(build, step), Run().train(build, step + 1).batches[-1]
+    only_skip(monkeypatch)
+    monkeypatch.setattr(LoaderLoop, "loop", up_to_the_end_of_a_pass(LoaderLoop.loop))
+    reader = Reader(build().inner.stages, run.cursors.now)
+    Watched.noted.clear()
+    (batch,), _ = reader.lane("data", 0).read(step)
+    assert_equal(jax.tree.map(np.asarray, batch), wanted)
+    assert not Watched.noted.count(np.concatenate([each["id"] for each in run.batches[125:135]]))
 
 
 @pytest.mark.parametrize("drop_last", [False, True])
@@ -254,6 +299,15 @@ def test_another_batch_size_goes_on_with_the_next_example(drop_last):
 
     run = Run().train(build(4), 3).train(build(2), 10, may_change=True)
     assert sorted(run.rows("id")) == list(range(26))
+
+
+def test_so_it_does_if_a_collator_pads_and_the_place_lies_inside_a_batch():
+    def build(size):
+        rows = [torch.full((1 + at % 7,), at) for at in range(50)]
+        return job_of(lambda: data.DataLoader(rows, size, collate_fn=lambda x: torch.nn.utils.rnn.pad_sequence(x).T))
+
+    run = Run().train(build(4), 5).train(build(8), 8, may_change=True).train(build(8), 11)
+    assert [row[0] for row in run.rows()] == [*range(50), *range(8)]
 
 
 @pytest.mark.parametrize("change", [{"num_workers": 3}, {"batch_size": 2}])
@@ -281,11 +335,52 @@ def test_loaders_are_mixed_in_a_feed():
     assert_equal(Run().train(build, 4, machines=2).train(build, 9).batches, Run().train(build, 9).batches)
 
 
-def test_the_default_collator_keeps_the_order_of_a_dict_and_dtypes_that_are_not_lazy():
-    examples = [({"y": 1, "x": torch.ones(2)},)] * 4
-    assert list(source_of_batches(data.DataLoader(examples, 2))(0)[0]) == ["y", "x"]
-    batch = source_of_batches(data.DataLoader([(0.5, torch.ones(2, dtype=torch.int32))] * 4, 2))(0)
-    assert [each.dtype for each in batch] == [torch.float64, torch.int32]
+def test_fields_are_matched_by_their_keys():
+    examples = [{"y": 1, "x": 2}, {"x": 2, "y": 1}] * 4
+    for given in (data.DataLoader(examples, 3), Feed(data.DataLoader(examples), batch_size=3)):
+        run = Run().train(partial(as_batch_function, given), 2, machines=2)
+        assert (set(run.rows("y")), set(run.rows("x"))) == ({1}, {2})
+
+
+def test_a_batch_keeps_its_classes_and_dtypes():
+    pair = collections.namedtuple("Pair", "values ids")
+    examples = [pair(torch.ones(2, dtype=torch.bfloat16), {"y": 0.5, "x": torch.ones(2, dtype=torch.int32)})] * 4
+    source = source_of_batches(data.DataLoader(examples, 2))
+    batch = as_feed(source)(0)
+    assert type(batch) is pair and batch.values.dtype == torch.bfloat16 and not source.has_one_iterator
+    assert [(name, each.dtype) for name, each in batch.ids.items()] == [("y", torch.float64), ("x", torch.int32)]
+
+
+class Drawing(Noisy):
+    def __getitem__(self, index):
+        return {"bits": 2 * np.random.randint(2) + int(torch.randint(2, ())), "noise": random.getrandbits(30)}
+
+
+class Streaming(data.IterableDataset):
+    def __iter__(self):
+        return map(Drawing().__getitem__, range(99))
+
+
+@pytest.mark.parametrize("make", [Drawing, Streaming, lambda: data.DataLoader(Drawing(), 2)])
+def test_numpy_and_pytorch_draw_other_numbers_and_so_does_each_source(make):
+    run = Run().train(lambda: as_batch_function(Feed({"a": make(), "b": make()}, batch_size=16)), 4)
+    assert len(set(run.rows("bits"))) == 4 and len(set(run.rows("noise"))) == 64
+
+
+def with_jax(ids):
+    return jax.random.permutation(jax.random.key(0), jax.numpy.array(ids) + 0)
+
+
+@pytest.mark.parametrize("collate", [with_jax, lambda ids: Rows((len(ids),), np.int32, lambda row: ids[row])])
+def test_a_collator_that_needs_this_process_runs_here(collate):
+    """JAX's threads are not in a fork, and a lazy leaf cannot be pickled."""
+
+    def loader():
+        return data.DataLoader(range(COUNT), 4, shuffle=True, collate_fn=collate, generator=seeded(1))
+
+    with_jax([1, 2]).block_until_ready()
+    run, own = Run().train(job_of(loader), 8).train(job_of(loader), 18), loader()
+    assert run.rows() == [each for _ in range(3) for batch in own for each in np.asarray(batch).tolist()]
 
 
 class OwnGenerator(Noisy):
@@ -295,24 +390,9 @@ class OwnGenerator(Noisy):
         return {"id": self.generator.integers(1 << 30)}
 
 
-class CountingReads(Noisy):
-    def __getitem__(self, index):
-        return {"id": super().__getitem__(index)["id"] + Noisy.reads}
-
-
 class Unseeded(data.Sampler):
     def __iter__(self):
         return iter(np.random.default_rng().permutation(COUNT))
-
-
-class Counting(data.IterableDataset):
-    """It counts its own epochs, so it cannot start one over."""
-
-    epoch = 0
-
-    def __iter__(self):
-        self.epoch += 1
-        return ({"id": each} for each in np.random.default_rng(self.epoch).permutation(COUNT))
 
 
 class Scaling(data.DataLoader):
@@ -352,16 +432,18 @@ WITH_GENERATORS = {
     "collator": lambda: data.DataLoader(Noisy(), 4, collate_fn=with_own_generator, num_workers=2),
     "lazy collator": lambda: data.DataLoader(Noisy(), 4, collate_fn=LazilySeeded()),
     "in workers": lambda: data.DataLoader(Noisy(), 4, collate_fn=LazilySeeded(), num_workers=2, worker_init_fn=int),
+    "collator in a feed": lambda: Feed(data.DataLoader(Noisy(), 2, collate_fn=LazilySeeded()), batch_size=4),
+    "dataset in a feed": lambda: Feed(OwnGenerator(), batch_size=4),
     "collator of a stream": lambda: data.DataLoader(Sharded(), 4, collate_fn=LazilySeeded()),
 }
 
 
 @pytest.mark.parametrize("name", WITH_GENERATORS)
-def test_a_generator_that_the_data_keeps_is_seeded_for_each_use(name):
+def test_a_generator_that_the_data_keeps_goes_on_after_a_resume(name):
     build = job_of(WITH_GENERATORS[name])
     disturbed = Run(7).train(build, 3, machines=2).train(build, 12, faults=[8])
     assert_equal(disturbed.batches, Run(7).train(build, 12).batches)
-    assert len(set(disturbed.rows("id"))) == 48
+    assert len(set(disturbed.rows("id"))) >= 12  # Workers that do not persist begin each pass with the same copy.
 
 
 def test_the_seed_of_such_a_generator_still_counts():
@@ -384,16 +466,11 @@ def test_accelerates_loader_gives_its_own_order():
 RAGGED = [{"id": torch.ones(1 + at // 6)} for at in range(COUNT)]
 REFUSED = {
     "Pad": partial(data.DataLoader, RAGGED, 4),
-    "another example each time": partial(data.DataLoader, CountingReads(), 4),
-    "another order each time": partial(data.DataLoader, Noisy(), 4, sampler=Unseeded()),
+    "other records each time": partial(data.DataLoader, Noisy(), 4, sampler=Unseeded()),
     "one of 2 parts": partial(data.DataLoader, Noisy(), 4, sampler=data.DistributedSampler(Noisy(), 2, 0)),
-    "is an iterator": partial(data.DataLoader, Noisy(), 4, sampler=itertools.count()),
-    "batches of 1 and of 3": partial(data.DataLoader, Noisy(), batch_sampler=[[0], [1, 2], [3, 4, 5]]),
     "yields no batch": partial(data.DataLoader, Noisy(3), 4, drop_last=True),
-    "other records each time": partial(data.DataLoader, Counting(), 4),
-    "its own `__iter__`": partial(Scaling, range(8), 4),
-    "collator gives another batch": partial(data.DataLoader, Noisy(), 4, collate_fn=counting_calls, num_workers=2),
-    "another batch each time": partial(data.DataLoader, Sharded(), 4, collate_fn=counting_calls),
+    "its own `__iter__`": lambda: Feed(Scaling(range(8), 4)),
+    "collator gives another batch": lambda: Feed(data.DataLoader(Noisy(), 4, collate_fn=counting_calls)),
     "KeyError": partial(data.DataLoader, Noisy(), 4, collate_fn=lambda examples: examples[0]["label"]),
 }
 

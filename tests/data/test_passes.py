@@ -1,10 +1,16 @@
-"""Where a pass over a stream ends, and what is copied for it."""
+"""Where a pass over a stream ends."""
+
+import itertools
+import math
 
 import numpy as np
 import psutil
 import pytest
 
-from meshcut.data import Feed, Stream
+from meshcut.data import Feed, Stream, looping, reading
+from meshcut.data.adapters import source_of_batches
+from meshcut.data.cursor import Cursor
+from meshcut.data.schedules import as_feed
 from meshcut.errors import DataFault
 from tests.support.feeds import Run
 
@@ -46,57 +52,136 @@ def test_a_stream_with_a_state_leaves_its_mapped_file_on_the_disk(tmp_path, mapp
     assert process.memory_info().rss - before < size // 4
 
 
-class Counting:
+class Reader:
     """Hides the errors that it meets, as a reader does that skips bad files."""
-
-    def __init__(self, ends, opened):
-        self.ends, self.opened, self.next = lambda: ends, lambda: opened, 0  # A copy shares these.
-
-    def __iter__(self):
-        self.opened().append(self.next)
-        for number in range(self.next, 1000):
-            if self.ends()[:1] == [number]:
-                self.ends().pop(0)
-                return
-            self.next += self.has_state
-            yield np.int32(number)
 
     has_state = False
 
+    def __init__(self, folder, ends=None):
+        self.folder, self.next = folder, 0
+        for number, end in enumerate(ends or ()):
+            (folder / f"end-{number}-{end}").touch()
 
-class WithState(Counting):
+    def __iter__(self):
+        for number in range(self.next, 1000):
+            if number % 100 == 0 and self.meets_error(number):
+                break
+            self.next += self.has_state
+            yield np.int32(number)
+        self.next = 0
+
+    def meets_error(self, number):
+        errors = sorted(self.folder.glob("end-*"))
+        return bool(errors) and errors[0].name.endswith(f"-{number}") and not errors[0].unlink()
+
+
+class WithState(Reader):
     has_state, state_dict, load_state_dict = True, Mapped.state_dict, Mapped.load_state_dict
 
 
-@pytest.mark.parametrize("kind", [Counting, WithState])
+def rows_of(source, steps):
+    """Only one fork reads, so it is the one that meets each error."""
+    reader = reader_of(source)
+    return [int(x) for step in range(steps) for x in np.ravel(reader.lane("data", 0).read(step)[0])]
+
+
+def reader_of(source):
+    return reading.Reader(as_feed(source).stages, Cursor())
+
+
+@pytest.mark.parametrize("kind", [Reader, WithState])
 @pytest.mark.parametrize("shuffle", [False, True])
-def test_a_pass_that_ends_early_once_is_not_taken_for_a_whole_one(kind, shuffle):
+def test_a_pass_that_ends_early_once_is_not_taken_for_a_whole_one(kind, shuffle, tmp_path):
     def rows(ends):
-        return Run().train(lambda: Feed(Stream(kind(ends, []), shuffle=shuffle, window=64), batch_size=100), 25).rows()
+        return rows_of(Feed(Stream(kind(tmp_path, ends), shuffle=shuffle, window=64), batch_size=100), 25)
 
-    assert rows([500, 900]) == rows([])
-    assert sorted(rows([500])[:1000]) == list(range(1000))
-
-
-def test_neither_is_one_of_whole_batches():
-    def batches(lane, lanes):
-        return (np.array([number, number]) for number in Counting(ends, []))
-
-    ends = [5]
-    assert Run().train(lambda: Stream(batches), 8).rows() == np.repeat(range(8), 2).tolist()
+    disturbed = rows([500])
+    assert disturbed == rows([]) and sorted(disturbed[:1000]) == list(range(1000))
 
 
-def test_a_second_reading_that_ends_sooner_still_ends_the_run():
+def test_neither_is_one_of_whole_batches(tmp_path):
+    numbers = Reader(tmp_path, [100])
+    assert rows_of(Stream(lambda *_: (np.array([x, x]) for x in numbers)), 108) == np.repeat(range(108), 2).tolist()
+
+
+def test_nor_one_of_a_data_loader(tmp_path):
+    data = pytest.importorskip("torch").utils.data
+    loader = data.DataLoader(type("Iterable", (Reader, data.IterableDataset), {})(tmp_path, [500]), 50, num_workers=1)
+    assert rows_of(source_of_batches(loader), 25) == [*range(1000), *range(250)]
+
+
+class Files:
+    """Skips a file that it cannot open. Its records are so large that a fork reads only one ahead."""
+
+    def __init__(self, folder):
+        self.files = [folder / str(number) for number in range(3)]
+        for each in self.files:
+            each.touch()
+
+    def __iter__(self):
+        for number, file in enumerate(self.files):
+            yield from (np.full((1, 1 << 18), 4 * number + at, np.int32) for at in range(4 * file.exists()))
+
+
+def steps_of(reader, steps):
+    return [int(reader.lane("data", 0).read(step)[0][0][0, 0]) for step in steps]
+
+
+def test_a_second_reading_that_ends_sooner_still_ends_the_run(tmp_path):
+    files = Files(tmp_path)
+    reader = reader_of(Stream(files))
+    files.files[2].unlink()
+    assert steps_of(reader, range(8)) == list(range(8))
+    files.files[1].unlink()
     with pytest.raises(DataFault, match="does not give the records"):
-        Run().train(lambda: Feed(Stream(Counting([500, 400], [])), batch_size=100), 8)
+        steps_of(reader, [8])
 
 
-def test_only_the_first_of_equally_long_passes_is_read_again_and_a_state_makes_that_short():
-    opened = {Counting: [], WithState: []}
-    for kind, starts in opened.items():
-        feed = Feed(Stream(kind([], starts)), batch_size=500)
-        np.asarray(feed(0))
-        starts.clear()
-        assert [np.asarray(feed(step))[0] for step in range(1, 7)] == [500, 0] * 3
-    assert opened[Counting] == [0] * 4
-    assert opened[WithState][0] > 800 and opened[WithState][1:] == [0] * 3
+@pytest.mark.parametrize("file", [1, 2])
+@pytest.mark.parametrize("is_away_first", [False, True])
+def test_a_pass_that_lacks_a_file_at_each_reading_is_found_by_the_length_of_another(tmp_path, file, is_away_first):
+    files = Files(tmp_path)
+    reader, first = reader_of(Stream(files)), 8 if is_away_first else 12
+    if is_away_first:
+        files.files[file].unlink()
+    steps_of(reader, range(first + 1))
+    files.files[file].touch() if is_away_first else files.files[file].unlink()
+    with pytest.raises(DataFault, match="were away"):
+        steps_of(reader, range(first + 1, 21))
+        looping.settle()
+
+
+def test_passes_may_differ_in_their_lengths():
+    class Growing:
+        def set_epoch(self, epoch):
+            self.count = 5 + epoch
+
+        def __iter__(self):
+            return iter(np.arange(self.count))
+
+    def build():
+        return Feed(Stream(Growing()), batch_size=1)
+
+    assert Run().train(build, 13).train(build, 26).rows() == [*range(5), *range(6), *range(7), *range(8)]
+
+
+def test_a_reader_that_gets_through_at_its_third_try_is_read_whole():
+    tries = itertools.count()
+    stream = Stream(lambda *_: np.arange(40 if next(tries) < 2 else 80))
+    assert rows_of(Feed(stream, batch_size=4), 30) == [*range(80), *range(40)]
+
+
+@pytest.mark.parametrize(("kind", "readings"), [(Reader, 2), (WithState, 1)])
+def test_only_the_first_of_equally_long_passes_is_read_again(kind, readings, tmp_path, monkeypatch):
+    starts, start = [], looping.Looping._start
+    monkeypatch.setattr(looping, "_MOST_RETRIED_S", math.inf)
+    monkeypatch.setattr(looping.Looping, "_start", lambda self, at, *more: starts.append(at) or start(self, at, *more))
+    assert rows_of(Feed(Stream(kind(tmp_path)), batch_size=500), 7) == [*range(1000)] * 3 + [*range(500)]
+    assert [at.read > 800 for at in starts] == [False, *[kind.has_state] * readings]
+
+
+def test_a_stream_that_never_starts_over_by_itself_is_set_back():
+    def build():
+        return Feed(Stream(Mapped(np.arange(70))), batch_size=10)
+
+    assert Run().train(build, 13).train(build, 21).rows() == [*range(70)] * 3

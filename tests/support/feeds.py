@@ -3,12 +3,14 @@
 import contextlib
 import functools
 import itertools
+import mmap
 
 import jax
 import msgspec
 import numpy as np
 
 import meshcut
+from meshcut.data import looping
 from meshcut.data.cursor import Cursor, Cursors, find_misread
 from meshcut.data.reading import Reading, feed_of
 from meshcut.data.resuming import fingerprints_of
@@ -18,22 +20,38 @@ from meshcut.errors import BadInput
 from meshcut.job.going_on import GoingOn
 
 
-class Counted:
-    """An iterable with a state, as Hugging Face's have, that counts what all its copies have yielded."""
+class Noted:
+    """Notes which records any fork has read."""
 
-    yielded = 0
+    def __init__(self):
+        self.clear()
+
+    def clear(self):
+        """Forks that are still reading ahead go on with the old notes."""
+        self._is_read = np.frombuffer(mmap.mmap(-1, 1 << 20), bool)
+
+    def __call__(self, number):
+        self._is_read[number] = True
+
+    def count(self, numbers=slice(None)):
+        return int(self._is_read[numbers].sum())
+
+
+def only_skip(monkeypatch):
+    """Has loops skip to their places with no proof, to show what the skip alone reads and gives."""
+    monkeypatch.setattr(looping.Looping, "_start_prover", lambda self: None)
+
+
+class Counted:
+    """An iterable with a state, as Hugging Face's have."""
 
     def __init__(self, records):
         self.records, self.first, self.next = records, 0, 0
-
-    def __deepcopy__(self, memo):
-        return type(self)(self.records)
 
     def __iter__(self):
         self.next = self.first
         while self.next < len(self.records):
             self.next += 1
-            Counted.yielded += 1
             yield self.records[self.next - 1]
 
     def state_dict(self):
@@ -60,6 +78,13 @@ class Run:
         other = Run()
         other.cursors, other.batches = self.cursors, list(self.batches)
         return other
+
+    def replaying(self):
+        """Has all later commands replay their loops, as after a skip that was found wrong."""
+        self.cursors = msgspec.structs.replace(
+            self.cursors, now=msgspec.structs.replace(self.cursors.now, replays=True)
+        )
+        return self
 
     def train(self, build, steps, machines=1, may_change=False, place=None, faults=()):
         """Runs a command. After each step in `faults`, it goes back to the last commit, with one new loader."""
@@ -91,6 +116,8 @@ class Run:
                     each.reading.go_on_from(cursors.now)
             elif cursors.step % 5 == 0 or cursors.step == steps:
                 self.cursors = Cursors.unpacked(cursors.packed())
+        for each in loaders:
+            each.reading.settle()
         self.batches += [made[number] for number in sorted(made)]
         return self
 

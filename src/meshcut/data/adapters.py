@@ -1,7 +1,7 @@
 """Says which source reads each kind of data that people have. A library is imported only if the data is its own."""
 
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from meshcut.data.corpus import is_from_grain
@@ -36,6 +36,16 @@ def source_of_batches(given: Any) -> Source | None:
     if is_from_grain(given) and isinstance(given, Iterable):
         return GrainBatches(given).of_batches
     return None
+
+
+def eval_batches_of(loader: Any) -> Callable[[int], Any] | None:
+    """Returns the `eval_batch` of a DataLoader that can skip: step n takes batch n of its first pass, which repeats."""
+    if not is_data_loader(loader) or is_stream(loader.dataset):
+        return None
+    from meshcut.data.loader_passes import LoaderPass, has_a_length
+
+    own = LoaderPass(loader)
+    return lambda step: own.any_batch(step % max(len(loader), 1) if has_a_length(loader) else step)
 
 
 def is_data_loader(given: Any) -> bool:

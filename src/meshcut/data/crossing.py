@@ -57,7 +57,8 @@ def _class_at(address: int, name: str) -> type:
 
     def below(kind: type) -> Iterator[type]:
         yield kind
-        for each in type.__subclasses__(kind):
+        subclasses: list[type] = type.__subclasses__(kind)
+        for each in subclasses:
             yield from below(each) if each.__base__ is kind else ()
 
     (found,) = (kind for kind in below(object) if id(kind) == address and kind.__qualname__ == name)
@@ -68,7 +69,7 @@ PackedError = tuple[list[tuple[bytes, list[bytes]]], list[tuple[str, int | None,
 
 
 def packed_error(error: BaseException, frames: traceback.StackSummary) -> PackedError:
-    """Returns an error as plain data: itself and then some stand-ins, of which the parent takes the first that loads."""
+    """Returns an error as plain data, with a stand-in for a parent that cannot load it."""
     text = f"{type(error).__name__}: {error}"
     choices = []
     for each in (error, OSError(text) if isinstance(error, OSError) else RuntimeError(text)):

@@ -208,11 +208,8 @@ class Feed:
         source = next(iter(stage.sources.values()))
         if stage.length and isinstance(source, Streamed):
             return packing.blank_row(stage.length)
-        return detached(source.like if isinstance(source, Indexed) else self._first_record(source))
-
-    @functools.cached_property
-    def _first_record(self) -> Callable[[Any], Any]:
-        return functools.cache(lambda stream: detached(stream.first()))
+        assert isinstance(source, Indexed | Streamed)
+        return detached(source.like) if isinstance(source, Indexed) else source.first()
 
 
 def _is_same_everywhere(stage: Stage) -> bool:

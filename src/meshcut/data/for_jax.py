@@ -7,7 +7,7 @@ from typing import Any
 import jax
 import ml_dtypes
 
-from meshcut.data.adapters import is_map_style, is_stream, source_of_batches
+from meshcut.data.adapters import eval_batches_of, is_map_style, is_stream, source_of_batches
 from meshcut.data.feed import Feed
 from meshcut.data.reading import Through
 from meshcut.data.schedules import as_feed
@@ -16,6 +16,8 @@ from meshcut.errors import BadInput
 
 def as_batch_function(given: Any, name: str = "batch") -> Any:
     """Returns a function whose batches hold no tensor of PyTorch's. Anything that is not data stays as it is."""
+    if name == "eval_batch" and (of_loader := eval_batches_of(given)):
+        return lambda step: _with_arrays(of_loader(step))
     function = given if callable(given) else as_feed(source_of_batches(given) or given)
     if not callable(function) and (is_map_style(given) or is_stream(given)):
         raise BadInput(

@@ -5,6 +5,7 @@ The fork leads a process group, which ends with it. It ends when this process do
 
 import _thread
 import contextlib
+import functools
 import gc
 import multiprocessing
 import os
@@ -17,7 +18,8 @@ import time
 import traceback
 import warnings
 import weakref
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -31,9 +33,12 @@ _SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal
 _HEAD, _READ_BYTES = struct.Struct("II"), 1 << 18
 _FUTEX_WAITS = (0x80, 0x89, 0x189)
 """The operations with which a thread waits for another of its own process."""
+_MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
 _ITEM, _ERROR, _STOP = range(3)
 _ends: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
 """This process's ends of its forks' sockets."""
+guard: ContextVar[Callable[[Callable[[], Any]], Any] | None] = ContextVar("guard", default=None)
+"""Calls a function under a front end's rules for the code that makes batches. A fork takes its items inside this."""
 
 
 class Died(MeshcutError):
@@ -185,11 +190,9 @@ def _flush_output() -> None:
 def _serve(
     sending: socket.socket, items: Callable[[], Generator[Any, None, None]], idle_s: float | None, parent: int
 ) -> NoReturn:
-    def send(kind: int, content: Any) -> None:
-        pickled, buffers = crossing.dumps((kind, content))
-        sizes = struct.pack(f"{len(buffers)}Q", *(each.nbytes for each in buffers))
+    def send(parts: list[Any]) -> None:
         try:
-            for part in (_HEAD.pack(len(pickled), len(buffers)) + sizes + pickled, *buffers):
+            for part in parts:
                 sending.sendall(part, socket.MSG_NOSIGNAL)
         except OSError:
             _end_group()
@@ -199,16 +202,41 @@ def _serve(
         _thread.start_new_thread(_end_with, (parent, sending.fileno()))
         sending.settimeout(idle_s)
         _leave_parent()
-        for item in items():
-            try:
-                send(_ITEM, item)
-            except Exception:
-                raise NeedsThisProcess from None
-        send(_STOP, None)
+        own, around = items(), guard.get()
+        while True:
+            send(_frame(_ITEM, next(own)) if not around else around(functools.partial(_some_frames, own)))
+    except StopIteration:
+        send(_frame(_STOP, None))
     except BaseException as error:
-        send(_ERROR, crossing.packed_error(error, traceback.extract_tb(error.__traceback__)))
+        send(_frame(_ERROR, _packed(error)))
     finally:
         _end_group()
+
+
+def _frame(kind: int, content: Any) -> list[Any]:
+    try:
+        pickled, buffers = crossing.dumps((kind, content))
+    except Exception:
+        raise NeedsThisProcess from None
+    sizes = struct.pack(f"{len(buffers)}Q", *(each.nbytes for each in buffers))
+    return [_HEAD.pack(len(pickled), len(buffers)) + sizes + pickled, *buffers]
+
+
+def _some_frames(items: Iterator[Any]) -> list[Any]:
+    """Takes quick items many at a time. One whose buffers may yet change is the last."""
+    parts, began = _frame(_ITEM, next(items)), time.monotonic()
+    while isinstance(parts[-1], bytes) and len(parts) < _MOST_AT_ONCE and time.monotonic() - began < _ENOUGH_S:
+        try:
+            parts += _frame(_ITEM, next(items))
+        except StopIteration:
+            break
+        except Exception as error:
+            return parts + _frame(_ERROR, _packed(error))
+    return parts
+
+
+def _packed(error: BaseException) -> crossing.PackedError:
+    return crossing.packed_error(error, traceback.extract_tb(error.__traceback__))
 
 
 def _leave_parent() -> None:

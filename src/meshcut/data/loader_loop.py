@@ -130,8 +130,8 @@ class LoaderLoop(Loop):
             self.begin_epoch(loader, epoch, start)
             count = skipper.begin(epoch) if skipper else 0
             if epoch < spot.epoch:
-                for _ in loader if skipper and not has_state else () if not self.is_indexed else _drawn(loader):
-                    yield None, None
+                drawn = self.draw_indices(loader) if self.is_indexed else ()
+                yield from ((None, None) for _ in (loader if skipper and not has_state else drawn))
                 yield None, None
                 continue
             if has_state and epoch == spot.epoch and spot.state:
@@ -148,6 +148,11 @@ class LoaderLoop(Loop):
             if not (count or epoch):
                 raise DataFault(NO_BATCH)
             yield Item(END, skipper.spot_of_next_epoch if skipper and not has_state else None), None
+
+    def draw_indices(self, loader: Any) -> Iterator[Any]:
+        """Draws what an epoch of the loader would, other than in its dataset."""
+        torch.empty((), dtype=torch.int64).random_(generator=loader.generator)
+        yield from loader._index_sampler
 
     def prepared(self, start: Start) -> Any:
         """Returns the loader to iterate. With the run's seed 0, the user's generators stay as they are."""
@@ -208,6 +213,7 @@ class _Indices(Streamed):
         loader = self._source.prepared(start)
         self._source.begin_epoch(loader, 0, start)
         batches, size = loader.batch_sampler, 0
+        indices: list[Any]
         if batches is None or type(batches) is torch_data.BatchSampler:
             sampler = loader.sampler if batches is None else batches.sampler
             indices, batch_size = [*itertools.islice(sampler, _FIRST_INDICES)], getattr(batches, "batch_size", -1)
@@ -217,7 +223,7 @@ class _Indices(Streamed):
             is_in_order = type(sampler) is torch_data.SequentialSampler
         else:
             indices = [list(each) for each in itertools.islice(batches, _FIRST_INDICES // 16)]
-            batch_size, length, is_in_order = max(map(len, indices), default=1), 0, False
+            batch_size, length, is_in_order = max((len(each) for each in indices), default=1), 0, False
         order = 0 if is_in_order else hash_record([indices, length, len(indices)])
         dataset = loader.dataset
         corpus = (
@@ -234,12 +240,6 @@ def is_plain(loader: Any) -> bool:
 def _has_own(loader: Any, method: str) -> bool:
     pytorchs = getattr(torch_data.DataLoader, method)
     return getattr(type(loader), method, pytorchs) is not pytorchs
-
-
-def _drawn(loader: Any) -> Iterator[Any]:
-    """Draws what an epoch of a loader would, other than in its dataset."""
-    torch.empty((), dtype=torch.int64).random_(generator=loader.generator)
-    return iter(loader.sampler if loader.batch_sampler is None else loader.batch_sampler)
 
 
 def _spot_of(loader: Any, epoch: int, count: int) -> Spot:

@@ -64,6 +64,8 @@ class Looped(Looper, Protocol):
     may_end_early: bool
     repeats_itself: bool
 
+    @property
+    def has_one_iterator(self) -> bool: ...
     def generators(self) -> list[Any]: ...
 
 
@@ -136,7 +138,7 @@ class Looping:
     @property
     def is_disturbed(self) -> bool:
         """Whether the user's own objects have been used for another reading since."""
-        return self._source.home is Home.HERE and self._source.opened_by is not self._token
+        return self._source.has_one_iterator and self._source.opened_by is not self._token
 
     def state(self) -> bytes:
         """Returns that of a bookmark at its position, or nothing if it could not skip there."""
@@ -194,13 +196,14 @@ class Looping:
         return run if is_same else None
 
     def _reopen(self, starts: list[tuple[Position, bytes]], then_replays: bool) -> None:
-        """Takes the first of these starts that leads to the present position. In a fork, the last resort is a replay."""
+        """Takes the first of these starts that leads to the present position. The last resort is a replay."""
         self._run = None
         try:
             skips = [(at, mark) for at, mark in starts if at[:2] != (0, 0)]
             if skips and self._source.home is Home.FORK and not self._prover:
                 self._start_prover()
-                if self._hear_prover_for_a_while(is_trained_on=then_replays):
+                self._hear_prover_for_a_while(is_trained_on=then_replays)
+                if self._run:
                     return
             for at, mark in skips:
                 self._has_skipped = True
@@ -277,7 +280,7 @@ class Looping:
         self._prover = None
         _unproven.discard(self)
 
-    def _hear_prover_for_a_while(self, is_trained_on: bool) -> bool:
+    def _hear_prover_for_a_while(self, is_trained_on: bool) -> None:
         began = time.monotonic()
         try:
             self._hear_prover(max(PATIENCE_S - self._source.waited_s, 0.0))
@@ -287,7 +290,6 @@ class Looping:
             raise StreamChanged(self._track.name) from None
         finally:
             self._source.waited_s += time.monotonic() - began
-        return not self._prover
 
     def _hear_prover(self, patience_s: float) -> None:
         """Lets the prover take over, if it comes to the present position in time."""

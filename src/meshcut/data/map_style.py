@@ -11,7 +11,7 @@ from meshcut.data.seeding import generators_restored, mixed, seed_apart
 
 
 class SeededExamples(Examples):
-    """The global generators, and any that the dataset keeps, are seeded for each example by its position, so a replay is the same."""
+    """The global generators, and any that the dataset keeps, are seeded for each example by its position."""
 
     may_be_ragged = True
 

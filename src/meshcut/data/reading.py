@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
+from meshcut.data import looping
 from meshcut.data.cursor import Cursor, Reached, furthest
 from meshcut.data.feed import Feed
 from meshcut.data.placing import Making, making
@@ -66,6 +67,10 @@ class Reading:
         if self._reader:
             self._reader.go_on_from(cursor)
         self.cursor, self._checked = cursor, set()
+
+    def settle(self) -> None:
+        """Waits until any skip that has led to its batches is proved. It raises if one was wrong."""
+        looping.settle()
 
     def can_make(self, number: int) -> bool:
         """Returns whether a batch does not lie before the cursor."""

@@ -1,11 +1,9 @@
 """Runs a loop once, from some start: in a fork if it can, and otherwise in this process."""
 
 import collections
-import contextlib
 import functools
 import time
-from collections.abc import Callable, Generator, Iterator
-from contextvars import ContextVar
+from collections.abc import Callable, Generator
 from typing import Any
 
 from meshcut.data.forks import POLL_S, Fork
@@ -22,9 +20,6 @@ _IDLE_S = 60.0
 """A fork that was wanted only for the shapes of some batches ends after so long without a request."""
 
 Giving = Callable[[Aim], Generator[Given, None, None]]
-
-guard: ContextVar[Callable[[Iterator[Any]], Iterator[Any]]] = ContextVar("guard", default=iter)
-"""A front end's rules for the code that makes batches. A fork takes its items through this."""
 
 
 class Run:
@@ -94,5 +89,5 @@ class Run:
 
 
 def _in_a_fork(giving: Giving, aim: Aim) -> Generator[Given, None, None]:
-    with making(None), contextlib.closing(giving(aim)) as items:
-        yield from guard.get()(items)
+    with making(None):
+        yield from giving(aim)

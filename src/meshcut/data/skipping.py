@@ -8,13 +8,16 @@ import collections
 import contextlib
 import math
 import os
+import signal
 import traceback
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import torch
 from torch.utils import data as torch_data
 from torch.utils.data import dataloader
 from torch.utils.data._utils import fetch as torch_fetch
+from torch.utils.data._utils import signal_handling
 
 from meshcut.data import crossing, states
 from meshcut.data.collating import as_data_fault
@@ -107,6 +110,8 @@ class Skipper:
         return Spot(self._epoch + 1, 0, states.encode((0, self._saved)) if is_of_use else b"")
 
     def _patch(self) -> None:
+        signal_handling._SIGCHLD_handler_set = True  # Its own would raise anywhere, even in the middle of a message.
+        signal.signal(signal.SIGCHLD, _end_if_a_worker_has_died)
         for kind in _ITERATORS:
             kind._next_index = _around(kind._next_index, self._next_index)
             kind._next_data = _around(kind._next_data, self._next_data)
@@ -208,6 +213,13 @@ class _Counting:
         self.total += len(examples) if is_list else 1
         with as_data_fault(self._collate):
             return self._collate(examples)
+
+
+def _end_if_a_worker_has_died(*_: object) -> None:
+    try:
+        torch._C._error_if_any_worker_fails()
+    except RuntimeError:
+        os._exit(1)
 
 
 def _around(method: Callable[..., Any], hook: Callable[..., Any]) -> Callable[..., Any]:

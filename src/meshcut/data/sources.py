@@ -13,7 +13,7 @@ from meshcut.data.cursor import Form, Offset
 from meshcut.data.items import END, Given, Item, Start
 from meshcut.data.looping import Home, Looping, Track
 from meshcut.data.placing import calling_block
-from meshcut.data.records import digests_of_rows, hash_record, without_first_rows
+from meshcut.data.records import detached, digests_of_rows, hash_record, without_first_rows
 from meshcut.data.seeding import salted
 from meshcut.data.stacking import Records, stacked
 from meshcut.errors import BadInput, DataFault
@@ -28,7 +28,7 @@ _recordings: dict[object, tuple[int, list["Source"]]] = {}
 class Source(abc.ABC):
     """Records in an order. A feed reads any source. One that knows its batch size is also a `batch` function."""
 
-    _working_state = ("opened_by", "home", "waited_s", "_first_state", "_collating")
+    _working_state = ("opened_by", "home", "waited_s", "_first", "_first_state", "_collating")
     """The attributes that change as it is used, which job/assignments.py must not take for the caller's."""
     name: str | None = None
     """What a Schedule and `--place` know it by. In a Feed, its key counts."""
@@ -200,6 +200,7 @@ class Streamed(Source):
     """How long it has waited for replays."""
     opened_by: object = None
     """Whatever has opened it last in this process."""
+    _first: Sequence[Given] = ()
 
     @abc.abstractmethod
     def loop(self, start: Start) -> Iterator[Item | None]:
@@ -237,18 +238,20 @@ class Streamed(Source):
     def hash_of_first(self) -> int:
         """Returns the hash of the first record or row. It refuses a stream that begins otherwise in another fork."""
         count = 1 if self.gives_batches else _COMPARED_RECORDS
-        first, again = ([each.digests for each in self._first_ones(count)] for _ in range(2))
-        if first != again:
+        first, again = (self._first_ones(count) for _ in range(2))
+        if [each.digests for each in first] != [each.digests for each in again]:
             raise DataFault(
                 "The data gives other records each time that it starts over, so a run could not go on after a failure. "
                 "Have it draw from `random`, `np.random` or `torch`, which Meshcut seeds, or from a generator with a "
                 "seed. Meshcut calls `set_epoch` before each pass."
             )
-        return first[0][0]
+        self._first = first[:1]
+        return first[0].digests[0]
 
     def first(self) -> Any:
         """Reads the first record of the first lane."""
-        return self._first_ones(1)[0].record
+        self._first = self._first or self._first_ones(1)
+        return detached(self._first[0].record)
 
     def _first_ones(self, count: int) -> list[Given]:
         looping, found = Looping(self, Track(), confirms_ends=False), list[Given]()

@@ -74,6 +74,12 @@ class Stream(Streamed):
         """Where the data begins, if it is an iterator that can be set back, as Grain's can."""
         super().__init__()
 
+    @property
+    def has_one_iterator(self) -> bool:
+        is_made_anew = self._is_function or self.lanes > 1 or is_huggingface_stream(self._data)
+        is_made_anew |= is_from_grain(self._data) and self._iterators_state is None
+        return super().has_one_iterator and not is_made_anew
+
     def generators(self) -> list[Any]:
         return kept_by(self._data, with_samplers=True)
 
@@ -152,7 +158,7 @@ class Stream(Streamed):
         if self.lanes > 1 or self.is_shuffled:
             raise BadInput("A Stream of whole batches has no lanes or shuffle. Have it yield examples, in a Feed.")
         whole = copy.copy(self)
-        whole.gives_batches = True
+        whole.gives_batches, whole._first = True, ()
         return whole
 
     @functools.cached_property

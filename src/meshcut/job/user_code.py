@@ -4,6 +4,7 @@ import traceback
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
+from meshcut.data.crossing import frames_in_forks
 from meshcut.data.placing import making, own_block
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.job.guarded_reads import guarding_reads
@@ -35,7 +36,7 @@ def user_code(doing: str, remedy: str = "Correct this so that it runs under jax.
 
 def describe_error(error: BaseException, doing: str) -> str:
     """Returns an exception's kind and text, and the last frames of model code."""
-    places = describe_frames(traceback.extract_tb(error.__traceback__))
+    places = describe_frames([*traceback.extract_tb(error.__traceback__), *frames_in_forks(error)])
     if isinstance(error, SyntaxError):
         places.append(f"  {error.filename}:{error.lineno}:  {(error.text or '').strip()}")
     # The text must fit in a message, and may quote a file's name that is not UTF-8.

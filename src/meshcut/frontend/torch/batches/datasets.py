@@ -14,11 +14,10 @@ import numpy as np
 import torch
 
 from meshcut.data import Feed, Rows, Schedule, Stream
-from meshcut.data.adapters import is_data_loader, is_map_style, is_stream, source_of_batches
+from meshcut.data.adapters import eval_batches_of, is_data_loader, is_map_style, is_stream, source_of_batches
 from meshcut.data.corpus import hash_dataset
-from meshcut.data.loaders import collated
+from meshcut.data.loader_passes import LoaderPass
 from meshcut.data.map_style import SeededExamples
-from meshcut.data.samplers import Sampling
 from meshcut.data.schedules import as_feed
 from meshcut.data.seeding import seeded
 from meshcut.data.sources import Source
@@ -42,7 +41,9 @@ def as_batch_function(
     if callable(source):
         return source  # type: ignore[no-any-return]
     if is_data_loader(source):
-        return _of_loader(source, batch_size, shuffle) if name == "batch" else _of_loader(source, None, False)
+        if name == "batch":
+            return _of_loader(source, batch_size, shuffle)
+        return eval_batches_of(source) or _of_loader(source, None, False)
     if not (is_map_style(source) or is_stream(source)):
         advice = 'Give a split, such as dataset["train"].' if isinstance(source, Mapping) and "train" in source else ""
         advice = advice or "Make it a function of the step's number, a dataset or a DataLoader."
@@ -74,8 +75,8 @@ def _of_loader(loader: Any, batch_size: int | Mapping[int, int] | None, shuffle:
 def one_pass(given: Evaluation, name: str) -> Callable[[], Pass]:
     """Returns what gives an evaluation's batches. Its data may also be a map-style dataset or a `DataLoader` of one."""
     data = given.data
-    if is_data_loader(data) and not is_stream(data.dataset):
-        return cache(lambda: _pass_of_loader(data, name).at_most(given.count))
+    if is_data_loader(data):
+        return cache(lambda: _pass_of_loader(data, name, given.count))
     if given.batch_size and isinstance(data, (Mapping, tuple, *ARRAYS)):
         of_columns = partial(_batch_of_columns, data, given.batch_size)
         return lambda: given.batches._replace(batch=of_columns)
@@ -95,22 +96,11 @@ def _batch_of_columns(columns: Any, size: int, number: int) -> Any:
     return map_leaves(lambda _, x: None if x is None else x[number * size : (number + 1) * size], columns)
 
 
-def _pass_of_loader(loader: Any, name: str) -> Pass:
-    batches = Sampling(loader).batches_of_a_pass()
-    if not batches:
+def _pass_of_loader(loader: Any, name: str, most: int | None) -> Pass:
+    own = LoaderPass(loader)
+    if not (counts := own.count_examples(most)):
         raise DataFault(f'The evaluation "{name}" has no examples. Check where it reads them from.')
-    examples = None if loader.batch_sampler is None else tuple(map(len, batches))
-    return Pass(partial(_batch_of_loader, loader, batches), len(batches), examples)
-
-
-def _batch_of_loader(loader: Any, batches: list[list[Any]], number: int) -> Any:
-    """Returns what a `DataLoader` yields if its sampler gives these batches of indices."""
-    with seeded(number):
-        if loader.batch_sampler is None:
-            return loader.collate_fn(loader.dataset[batches[number][0]])
-        fetch = getattr(loader.dataset, "__getitems__", None)
-        examples = fetch(batches[number]) if fetch else [loader.dataset[index] for index in batches[number]]
-    return collated(loader.collate_fn, examples, number + len(batches))
+    return Pass(own.batch, len(counts), None if None in counts else tuple(map(int, filter(None, counts))))
 
 
 class _Batches(SeededExamples):
@@ -127,7 +117,7 @@ class _Batches(SeededExamples):
         remedy = "Each example must be a nest of arrays or numbers."
         with user_code(f"reading the dataset `{self._name}`", remedy):
             _ = self.like
-            with seeded(0):
+            with seeded(0), self._kept.restored():
                 return _with_arrays(self._dataset[0])
 
     def hash_corpus(self) -> int:

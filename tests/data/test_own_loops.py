@@ -1,0 +1,265 @@
+"""Whatever its parts remember, a run has the batches of the library's own loop, through resumes and faults."""
+
+import itertools
+import math
+import multiprocessing
+import random
+
+import numpy as np
+import pytest
+
+from meshcut.data import Feed, Stream, looping
+from meshcut.data.for_jax import as_batch_function
+from meshcut.data.reading import Reading
+from meshcut.data.schedules import as_feed
+from tests.support.feeds import Counted, Run, assert_equal
+
+torch = pytest.importorskip("torch")
+data = torch.utils.data
+PASSES = 3
+
+
+class Memory:
+    """Gives numbers that depend on what its owner has done so far, in one of the ways in which users' code does."""
+
+    KINDS = ("nothing", "calls", "generator", "epoch", "shared epoch", "file", "globals")
+
+    def __init__(self, kind):
+        self.kind, self.calls, self.epoch, self.generator = kind, 0, 0, np.random.default_rng(1)
+        self.shared = multiprocessing.Value("i", 0) if kind == "shared epoch" else None
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+        if self.shared:
+            self.shared.value = epoch
+
+    def __call__(self):
+        self.calls += 1
+        if self.kind == "file":
+            self.file = getattr(self, "file", None) or open(__file__, "rb")  # noqa: SIM115
+            return self.file.read(1)[0]
+        if self.kind == "globals":
+            return random.randrange(99) + np.random.randint(99) + int(torch.randint(99, ()))
+        known = {
+            "nothing": 0,
+            "calls": self.calls,
+            "epoch": self.epoch,
+            "shared epoch": self.shared and self.shared.value,
+        }
+        return int(self.generator.integers(99)) if self.kind == "generator" else known[self.kind]
+
+
+class Indexed(data.Dataset):
+    def __init__(self, count, memory):
+        self.count, self.memory, self.set_epoch = count, memory, memory.set_epoch
+
+    def __len__(self):
+        return self.count
+
+    def __getitem__(self, index):
+        fields = [("id", index), ("mark", self.memory())]
+        return dict(fields[:: 1 if index % 2 else -1])
+
+
+class Iterated(data.IterableDataset):
+    """It counts its own passes, which differ in their lengths. Its workers shuffle alike, and each takes a share."""
+
+    def __init__(self, count, memory):
+        self.examples, self.passes, self.at, self.set_epoch = Indexed(count, memory), 0, 0, memory.set_epoch
+
+    def __iter__(self):
+        order, worker = list(range(self.examples.count + self.passes)), data.get_worker_info()
+        random.Random(self.passes + (worker.seed - worker.id if worker else 0)).shuffle(order)
+        order = order[worker.id :: worker.num_workers] if worker else order
+        while self.at < len(order):
+            self.at += 1
+            yield self.examples[order[self.at - 1]]
+        self.passes, self.at = self.passes + 1, 0
+
+
+class WithState(Iterated):
+    def state_dict(self):
+        return {"passes": self.passes, "at": self.at}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+class Drawing(data.Sampler):
+    """It takes another part of the data in each `set_epoch`, and begins to shuffle only in its third."""
+
+    def __init__(self, count):
+        self.count, self.generator = count, random.Random(2)
+
+    def set_epoch(self, epoch):
+        self.chosen = self.generator.sample(range(self.count), self.count // 2 + epoch)
+        self.chosen = self.chosen if epoch >= 2 else sorted(self.chosen)
+
+    def __iter__(self):
+        return iter(self.chosen)
+
+
+class Uneven(data.Sampler):
+    def __init__(self, count):
+        self.count, self.generator = count, np.random.default_rng(3)
+
+    def __iter__(self):
+        cuts = np.sort(self.generator.choice(np.arange(1, self.count), self.count // 6, replace=False))
+        return (each.tolist() for each in np.split(self.generator.permutation(self.count), cuts))
+
+
+class Collator:
+    def __init__(self, memory):
+        self.memory = memory
+
+    def __call__(self, examples):
+        batch = data.default_collate(examples)
+        return batch | {"mark": 100 * batch["mark"] + self.memory()}
+
+
+class Echoing(data.DataLoader):
+    def __iter__(self):
+        return (batch for batch in super().__iter__() for _ in range(2))
+
+
+def draw_loader(seed):
+    """Returns a function that makes the data anew, and what a job makes of that."""
+    draws = random.Random(seed)
+    use = draws.choice(["loader"] * 4 + ["feed", "stream"])
+    count, size, workers = draws.randint(40, 130), draws.choice([4, 7, 16]), draws.choice([0, 0, 1, 2, 3])
+    kinds = Memory.KINDS[: -1 if not workers or use == "stream" else None]  # Only the workers' seeds are the user's.
+    kind, remembers = draws.choice([Indexed, Indexed, Iterated, WithState]), draws.choice(kinds)
+    order = draws.choice(["in order", "shuffled", "drawing", "uneven", "distributed"]) if kind is Indexed else ""
+    collates = use == "loader" and draws.choice([None, "calls", "generator"])
+    is_persistent, drops_last = draws.random() < 0.5 and workers > 0, draws.random() < 0.3
+    loader_class = Echoing if use == "loader" and draws.random() < 0.15 else data.DataLoader
+
+    def make():
+        if use == "stream":
+            return (Iterated if kind is Indexed else kind)(count, Memory(remembers))
+        dataset = kind(count, Memory(remembers))
+        options = {"batch_size": size, "drop_last": drops_last}
+        options |= {
+            "shuffled": {"shuffle": True},
+            "drawing": {"sampler": Drawing(count)},
+            "distributed": {"sampler": data.DistributedSampler(range(count), 1, 0)},
+        }.get(order, {})
+        return loader_class(
+            dataset,
+            **{"batch_sampler": Uneven(count)} if order == "uneven" else options,
+            collate_fn=Collator(Memory(collates)) if collates else None,
+            num_workers=workers,
+            persistent_workers=is_persistent,
+            generator=torch.Generator().manual_seed(seed),
+        )
+
+    return make, (lambda given: given) if use == "loader" else lambda given: Feed(given, batch_size=5)
+
+
+def own_loop(given):
+    """Returns the batches, or a dataset's examples, of each pass."""
+    passes = []
+    for epoch in range(PASSES):
+        for part in (given, *(getattr(given, name, None) for name in ("dataset", "sampler"))):
+            getattr(part, "set_epoch", int)(epoch)
+        passes += [{name: np.asarray(value) for name, value in each.items()} for each in given]
+    return passes
+
+
+@pytest.mark.filterwarnings("ignore:.*fork", "ignore:This DataLoader will create")
+@pytest.mark.parametrize("seed", range(48))
+def test_a_drawn_loader_gives_the_batches_of_its_own_loop(seed, monkeypatch):
+    """With no patience, each resume skips. A skip that is wrong must then be found, and a replay be right."""
+    monkeypatch.setattr(looping, "PATIENCE_S", 0 if seed % 3 else math.inf)
+    (make, use), draws = draw_loader(seed), random.Random(seed)
+    wanted = own_loop(make())
+    if isinstance(use(make()), Feed):
+        rows = {name: np.concatenate([np.ravel(each[name]) for each in wanted]) for name in ("id", "mark")}
+        wanted = [{name: x[at : at + 5] for name, x in rows.items()} for at in range(0, len(rows["id"]) - 4, 5)]
+
+    def build():
+        return as_batch_function(use(make()))
+
+    run = Run()
+    for steps in [*sorted(draws.sample(range(1, len(wanted)), 2)), len(wanted)]:
+        before = run.fork()
+        try:
+            run.train(build, steps, faults=[draws.randint(run.cursors.step + 1, steps)])
+        except looping.Disproved:
+            assert not looping.PATIENCE_S
+            run = before.replaying().train(build, steps)
+    assert [{name: x.tolist() for name, x in each.items()} for each in run.batches] == [
+        {name: x.tolist() for name, x in each.items()} for each in wanted
+    ]
+
+
+class Late(data.Dataset):
+    """How many examples it has given shows only once those are 300."""
+
+    calls = 0
+
+    def __len__(self):
+        return 1000
+
+    def __getitem__(self, index):
+        self.calls += 1
+        return index + 1000 * (self.calls > 300)
+
+
+def test_a_skip_that_goes_wrong_only_later_is_found(monkeypatch):
+    def build():
+        return as_batch_function(data.DataLoader(Late(), 4))
+
+    run, hear = Run().train(build, 60), looping.Looping._hear_prover
+    wanted = [*range(300), *range(1300, 1400)]
+    assert run.fork().replaying().train(build, 100).rows() == wanted
+    # The replay is as slow as can be, and catches up only at the end.
+    monkeypatch.setattr(looping.Looping, "_hear_prover", lambda self, s: s == math.inf and hear(self, s))
+    with pytest.raises(looping.Disproved):
+        run.fork().train(build, 100)
+
+
+def test_a_replay_that_has_caught_up_takes_over(monkeypatch):
+    monkeypatch.setattr(looping, "PATIENCE_S", 0)
+    run = Run().train(build := lambda: as_batch_function(data.DataLoader(Late(), 4)), 60)
+    reading = Reading(feed := build(), run.cursors.now)
+    rows = []
+    for step in range(60, 100):
+        with reading.batch(step):
+            rows += feed(step).tolist()
+        reading.settle()
+    assert rows == [*range(240, 300), *range(1300, 1400)]
+
+
+def test_a_state_that_outlasts_its_pass_does_not_shorten_the_next(monkeypatch):
+    monkeypatch.setattr(looping, "PATIENCE_S", 0)
+    hear = looping.Looping._hear_prover
+    monkeypatch.setattr(looping.Looping, "_hear_prover", lambda self, s: s == math.inf and hear(self, s))
+
+    def build():
+        return Feed(Stream(Counted(np.arange(200))), batch_size=10)
+
+    assert Run().train(build, 15).train(build, 50).rows() == [*range(200)] * 2 + [*range(100)]
+
+
+def test_a_stream_of_batches_is_told_its_epoch():
+    class Told:
+        def set_epoch(self, epoch):
+            self.epoch = epoch
+
+        def __iter__(self):
+            return iter([np.full(2, self.epoch)])
+
+    assert_equal([*map(as_feed(Stream(Told())), range(3))], [np.full(2, epoch) for epoch in range(3)])
+
+
+def test_each_worker_has_its_share_of_a_datapipe():
+    pipe = torch.utils.data.datapipes.iter.IterableWrapper(range(64)).sharding_filter()
+    rows = Run().train(lambda: as_batch_function(data.DataLoader(pipe, 8, num_workers=2)), 8).rows()
+    assert sorted(rows) == list(range(64))
+
+
+def test_forks_share_no_offset_of_an_open_file():
+    with open(__file__, "rb", buffering=0) as file:
+        stream = Stream(lambda *_: (np.int32(file.read(1)[0]) for _ in itertools.repeat(None, 500)))
+        assert bytes(Run().train(lambda: Feed(stream, batch_size=4), 3, machines=2).rows()) == file.read(12)
