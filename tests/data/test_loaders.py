@@ -250,7 +250,7 @@ class Watched(Noisy):
     noted = Noted()
 
     def __init__(self, generator=None):
-        self.count, self.generator = 1000, generator
+        self.count, self.generator = 2000, generator
 
     def __getitem__(self, index):
         self.noted(index)
@@ -273,7 +273,7 @@ SKIPPED = {
     "shuffled": lambda **options: data.DataLoader(Watched(), 8, shuffle=True, **options),
     "seeded": lambda **options: data.DataLoader(Watched(), 8, shuffle=True, generator=seeded(1), **options),
     "kept generator": lambda **options: data.DataLoader(Watched(np.random.default_rng(0)), 8, **options),
-    "stream with a state": lambda **options: data.DataLoader(WatchedStream(range(1000)), 8, **options),
+    "stream with a state": lambda **options: data.DataLoader(WatchedStream(range(2000)), 8, **options),
     "accelerate's": lambda **options: prepared(data.DataLoader(Watched(), 8, shuffle=True, **options)),
 }
 
@@ -281,7 +281,7 @@ SKIPPED = {
 @pytest.mark.parametrize("name", SKIPPED)
 @pytest.mark.parametrize("options", [{}, {"num_workers": 3}, {"num_workers": 2, "persistent_workers": True}], ids=str)
 def test_a_late_resume_skips_to_its_place(name, options, monkeypatch):
-    build, step = job_of(partial(SKIPPED[name], **options)), 245
+    build, step = job_of(partial(SKIPPED[name], **options)), 495
     run, wanted = Run().train(build, step), Run().train(build, step + 1).batches[-1]
     only_skip(monkeypatch)
     monkeypatch.setattr(LoaderLoop, "loop", up_to_the_end_of_a_pass(LoaderLoop.loop))
@@ -289,7 +289,7 @@ def test_a_late_resume_skips_to_its_place(name, options, monkeypatch):
     Watched.noted.clear()
     (batch,), _ = reader.lane("data", 0).read(step)
     assert_equal(jax.tree.map(np.asarray, batch), wanted)
-    assert not Watched.noted.count(np.concatenate([each["id"] for each in run.batches[125:135]]))
+    assert not Watched.noted.count(np.concatenate([each["id"] for each in run.batches[253:263]]))
 
 
 @pytest.mark.parametrize("drop_last", [False, True])

@@ -29,6 +29,8 @@ from meshcut.errors import MeshcutError
 POLL_S = 0.25
 _GRACE_S = 10.0
 """A dropped fork gets so long to finish its item, since it may hold a lock on a file."""
+_STUCK_S = 2.0
+"""A fork whose threads have only waited for each other for so long lacks one of this process's."""
 _SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGCHLD}
 _HEAD, _READ_BYTES = struct.Struct("II"), 1 << 18
 _FUTEX_WAITS = (0x80, 0x89, 0x189)
@@ -37,8 +39,8 @@ _MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
 _ITEM, _ERROR, _STOP = range(3)
 _ends: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
 """This process's ends of its forks' sockets."""
-guard: ContextVar[Callable[[Callable[[], Any]], Any] | None] = ContextVar("guard", default=None)
-"""Calls a function under a front end's rules for the code that makes batches. A fork takes its items inside this."""
+Guard = Callable[[Callable[[], Any]], Any]
+_guard: ContextVar[Guard | None] = ContextVar("guard", default=None)
 
 
 class Died(MeshcutError):
@@ -53,13 +55,23 @@ class NeedsThisProcess(Exception):
     """A generator waits for threads that a fork lacks, such as JAX's, or has an item that cannot be pickled."""
 
 
+@contextlib.contextmanager
+def guarded(guard: Guard) -> Iterator[None]:
+    """Runs a block whose forks take their items through a function, which holds them to a front end's rules."""
+    token = _guard.set(guard)
+    try:
+        yield
+    finally:
+        _guard.reset(token)
+
+
 class Fork:
     """The items of a generator. If `idle_s` is given, the fork ends once none has been taken for so long."""
 
     def __init__(self, items: Callable[[], Generator[Any, None, None]], idle_s: float | None = None) -> None:
         self._socket, other = socket.socketpair()
         self._socket.settimeout(None)
-        self._buffer, self._waits = bytearray(), list[str]()
+        self._buffer, self._stuck = bytearray(), 0
         _ends.add(self._socket)
         _flush_output()
         mask, parent = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS), os.getpid()
@@ -87,11 +99,12 @@ class Fork:
         if self._parent != os.getpid():  # This is a copy, in a process that the job has forked.
             raise Died
         if self._buffer or self._poll.poll(1000 * patience_s):
+            self._stuck = 0
             return True
         if patience_s >= POLL_S:
             self._require_alive()
-            waits, self._waits = self._waits, _endless_waits(self.pid)
-            if waits and waits == self._waits:
+            self._stuck = self._stuck + 1 if _waits_for_itself(self.pid) else 0
+            if self._stuck * POLL_S >= _STUCK_S:
                 raise NeedsThisProcess
         return False
 
@@ -137,21 +150,14 @@ class Fork:
         raise Died
 
 
-def _endless_waits(pid: int) -> list[str]:
-    """Describes a fork's threads if all but its watcher wait for each other with no time limit, and is empty if not."""
-    waits, others = [], 0
+def _waits_for_itself(pid: int) -> bool:
+    """Returns whether all of a fork's threads but its watcher are waiting for another of its threads."""
     try:
-        for thread in sorted(Path(f"/proc/{pid}/task").iterdir()):
-            call = (thread / "syscall").read_text().split()
-            is_endless = len(call) > 4 and int(call[2], 16) in _FUTEX_WAITS and not int(call[4], 16)
-            is_endless = is_endless and "futex" in (thread / "wchan").read_text()
-            others += not is_endless
-            waits.append(
-                (thread / "status").read_text() if is_endless else ""
-            )  # It counts the times that it has woken.
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+        calls = [(each / "syscall").read_text().split() for each in threads if "futex" in (each / "wchan").read_text()]
+        return 0 < sum(len(call) > 2 and int(call[2], 16) in _FUTEX_WAITS for call in calls) == len(threads) - 1
     except (OSError, ValueError):
-        return []
-    return [each.partition("voluntary_ctxt")[2] for each in waits] if others == 1 and len(waits) > 1 else []
+        return False
 
 
 def _dismiss(own_end: socket.socket, pid: int, parent: int) -> None:
@@ -202,7 +208,7 @@ def _serve(
         _thread.start_new_thread(_end_with, (parent, sending.fileno()))
         sending.settimeout(idle_s)
         _leave_parent()
-        own, around = items(), guard.get()
+        own, around = items(), _guard.get()
         while True:
             send(_frame(_ITEM, next(own)) if not around else around(functools.partial(_some_frames, own)))
     except StopIteration:

@@ -133,7 +133,8 @@ class Skipper:
         try:
             fetched = wait(iterator)
         except (RuntimeError, ConnectionError, EOFError, FileNotFoundError) as error:
-            if not all(worker.is_alive() for worker in getattr(iterator, "_workers", ())) or "(pid" in str(error):
+            workers = getattr(iterator, "_workers", ())
+            if not all(x.is_alive() for x in workers) or (workers and isinstance(error, ConnectionError | EOFError)):
                 raise Died from error
             raise
         if not isinstance(fetched, _Fetched):
