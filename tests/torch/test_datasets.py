@@ -15,6 +15,8 @@ import numpy as np
 import pytest
 
 import meshcut
+from meshcut.data.cursor import Cursor
+from meshcut.data.reading import Reading
 from tests.runtime.commands import train
 from tests.support.examples import EXAMPLES
 
@@ -86,15 +88,16 @@ def test_a_run_goes_through_epochs_a_kill_and_a_resume_as_an_undisturbed_one(kin
         flags = "--set", f"kind={kind}", "--seed", 3, "--commit-every", 5
         return train(tmp_path / name, *flags, steps=steps, mesh="data=2", job=JOB)
 
+    two_passes = 13 if kind == "stream" else 14  # A loader's pass ends with a short batch.
     with command("rough", 10**6) as rough:
         killed_at = rough.await_event("commit")["time"]
         os.kill(rough.pid("worker_started", rank=1), signal.SIGKILL)
         rough.await_recovery(killed_at)
         rough.process.send_signal(signal.SIGINT)
-        steps = (rough.result(130)["committed_step"] // 13 + 2) * 13
+        steps = (rough.result(130)["committed_step"] // two_passes + 2) * two_passes
     with command("calm", steps) as calm, command("rough", steps) as resumed:
         assert resumed.result()["state_digest"] == calm.result()["state_digest"]
-        passes = np.reshape([event["metrics"]["ids"] for event in calm.events("step")], (-1, 26))
+        passes = np.concatenate([event["metrics"]["ids"] for event in calm.events("step")]).reshape(-1, 26)
     assert (np.sort(passes) == np.arange(26)).all() and len(np.unique(passes, axis=0)) == len(passes)
 
 
@@ -111,9 +114,14 @@ def test_a_jax_job_takes_a_data_loader_and_its_tensors(tmp_path):
     def collate(examples):
         return collections.UserDict(x=torch.tensor(examples, dtype=torch.bfloat16))
 
-    loader = torch.utils.data.DataLoader(range(10), 4, shuffle=True, collate_fn=collate, num_workers=1)
-    job = meshcut.Job({"data": 2}, lambda key: jnp.zeros(()), loader, lambda w, batch: (w + batch["x"].sum(), {"w": w}))
-    assert meshcut.train(job, steps=6, run_dir=tmp_path, observers=[]).metrics["w"] == 90
+    def loader():
+        options = {"shuffle": True, "generator": torch.Generator().manual_seed(1), "num_workers": 1}
+        return torch.utils.data.DataLoader(range(10), 4, collate_fn=collate, **options)
+
+    own = loader()
+    ids = [float(batch["x"].sum()) for _ in range(2) for batch in own]
+    job = meshcut.Job({"data": 2}, lambda key: jnp.zeros(()), loader(), lambda w, x: (w + x["x"].sum(), {"w": w}))
+    assert meshcut.train(job, steps=6, run_dir=tmp_path, observers=[]).metrics["w"] == 45 + sum(ids[3:5])
 
 
 @pytest.fixture(scope="module")
@@ -149,3 +157,19 @@ def test_the_example_ends_with_one_digest_through_a_lost_machine_and_new_weights
     done = subprocess.run([sys.executable, script, tmp_path, *flags], stdout=subprocess.PIPE, check=True)
     result = json.loads(done.stdout.splitlines()[-1])
     assert result["disturbed"] == result["undisturbed"] and result["aborts"]
+
+
+def test_a_collator_in_its_fork_cannot_read_what_the_step_changes():
+    seen = {"steps": 0}
+
+    def step(model, optimizer, batch):
+        seen["steps"] += 1
+        return {"steps": seen["steps"] + model(batch).sum()}
+
+    loader = torch.utils.data.DataLoader(range(8), 2, collate_fn=lambda x: torch.ones(2, 3) * seen["steps"])
+    job = meshcut.torch.job({"data": 1}, runpy.run_path(str(JOB))["make"], step, loader)
+    reading = Reading(job.batch, Cursor())
+    with pytest.raises(meshcut.BadInput, match="which the step or an evaluation changes"):
+        for number in range(3):
+            with reading.batch(number):
+                job.batch(number)

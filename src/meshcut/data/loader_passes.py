@@ -42,12 +42,8 @@ class LoaderPass(OnePass):
 
 def has_a_length(loader: Any) -> bool:
     """Returns whether the samplers of a loader say how long its pass is."""
-    own = (
-        loader.batch_sampler
-        if type(loader.batch_sampler) is not torch_data.BatchSampler
-        else loader.batch_sampler.sampler
-    )
-    return isinstance(loader.sampler if own is None else own, Sized)
+    own = loader._index_sampler
+    return isinstance(own.sampler if type(own) is torch_data.BatchSampler else own, Sized)
 
 
 class _Skipping(LoaderLoop):

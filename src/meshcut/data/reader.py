@@ -35,7 +35,8 @@ def carried_over(name: str, place: Place, form: Form, source: Source) -> Place:
     """Returns the place at which a source goes on from one of another form. It raises if there is none."""
     new = source.form
     if was_taken_apart(form, source):
-        return Place(place.step, place.passes, place.taken, place.tokens, digest=None)
+        assert isinstance(source, Streamed)
+        return source.place_of_old(place, form)
     if new == form or not (place.passes or place.taken or place.tokens):
         return place
     if new.lanes != form.lanes:
@@ -83,15 +84,8 @@ def standing_at(source: Source, position: int, step: int, seed: int = 0) -> Stan
 class Reader:
     """Reads any batch from the cursor's on. The next one costs the least, and it opens only the lanes that it must."""
 
-    def __init__(
-        self,
-        stages: Sequence[Stage],
-        cursor: Cursor,
-        on_progress: Callable[[bool], None] | None = None,
-        keeps_batches: bool = False,
-    ) -> None:
-        """Only a run's own reader `keeps_batches`, since a check calls `batch` twice to see that it repeats itself."""
-        self.cursor, self._stages, self.keeps_batches = cursor, stages, keeps_batches
+    def __init__(self, stages: Sequence[Stage], cursor: Cursor, on_progress: Callable[[bool], None] | None = None):
+        self.cursor, self._stages = cursor, stages
         self.on_progress = on_progress or tell_progress
         self._firsts = [stage.first for stage in stages]
         self._latest: dict[str, tuple[Place, Form]] = {}
@@ -224,7 +218,7 @@ class _Follower:
                 place = replace(place, bookmark=None)
             if stage.batch_size:
                 self._keep(step, rows, place, room)
-            elif self._reader.keeps_batches and bytes_in(rows[0]) < room // _LEAST_KEPT_BATCHES:
+            elif not step or bytes_in(rows[0]) < room // _LEAST_KEPT_BATCHES:
                 self._keep(step, [detached(rows[0])], place, room)  # The job may change a whole batch.
             return rows, place
 

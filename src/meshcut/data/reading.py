@@ -83,7 +83,7 @@ class Reading:
 
         def make() -> Any:
             assert self._feed
-            self._reader = self._reader or Reader(self._feed.stages, self.cursor, self._on_progress, keeps_batches=True)
+            self._reader = self._reader or Reader(self._feed.stages, self.cursor, self._on_progress)
             for name in self._reader.slots(number):
                 self._fingerprint(self._reader.stage_of(number).sources[name])  # This is where a job may read its data.
                 if name not in self._checked:

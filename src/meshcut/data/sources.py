@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
-from meshcut.data.cursor import Form, Offset
+from meshcut.data.cursor import Form, Offset, Place
 from meshcut.data.items import END, Given, Item, Start
 from meshcut.data.looping import Home, Looping, Track
 from meshcut.data.placing import calling_block
@@ -213,6 +213,10 @@ class Streamed(Source):
     def rest(self, batch: Any, rows: int) -> Any:
         """Returns a batch without its first rows."""
         return without_first_rows(batch, rows)
+
+    def place_of_old(self, place: Place, form: Form) -> Place:
+        """Returns where it goes on from a place of release 0.3.0's, which did not run its loop."""
+        return Place(place.step, place.passes, place.taken, place.tokens, digest=None)
 
     def generators(self) -> list[Any]:
         """Returns those that its loop keeps, beside the global ones."""

@@ -164,6 +164,7 @@ class Stream(Streamed):
     @functools.cached_property
     def _beginning(self) -> tuple[int, int]:
         """The rows of its first batch, and the hash of its first example that commits hold."""
+        self.of_batches.hash_of_first()
         batch = self.of_batches.first()
         count, first_row = 1, [np.asarray(hash_dataset(leaves_in(batch)))]
         if arrays := arrays_in(batch):

@@ -17,7 +17,7 @@ from meshcut.data import Rows, converting, resuming
 from meshcut.data.cursor import Cursor
 from meshcut.data.placing import for_shapes
 from meshcut.data.reading import Reading, feed_of
-from meshcut.data.sources import Source, recording_sources
+from meshcut.data.sources import Source, Streamed, recording_sources
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves
 from meshcut.job.data_sample import DataSample, sample_of
@@ -130,6 +130,14 @@ def fingerprints_of(job: Any) -> dict[str, set[int]]:
     assert feed
     names = reading_data(job, lambda: {name for stage in feed.stages for name in stage.sources})
     return reading_data(job, lambda: {name: resuming.fingerprints_of(feed, name) for name in names})
+
+
+def require_repeated_streams(job: Any) -> None:
+    """Refuses a feed whose first batch has a stream that begins otherwise each time. A reader keeps that batch."""
+    feed = feed_of(job.batch)
+    assert feed
+    streams = reading_data(job, lambda: [x for x in feed.stages[0].sources.values() if isinstance(x, Streamed)])
+    reading_data(job, lambda: [each.hash_of_first() for each in streams if each.gives_batches])
 
 
 def has_old_corpus(job: Any, sources: Iterable[Source], record: DataRecord) -> bool:

@@ -80,6 +80,9 @@ class DataCheck:
         with Refusals() as refusals:
             with refusals.part():
                 _require_same(self.data_hash, _hash_first_batch(job))
+            if is_new and feed_of(job.batch):
+                with refusals.part():
+                    hashing.require_repeated_streams(job)
             if is_new and not checked:
                 with refusals.part():
                     require_steady_leaves(job, training.steps)

@@ -21,7 +21,7 @@ from typing import Any, TypeVar
 import numpy as np
 import torch
 
-from meshcut.data import Rows, placing
+from meshcut.data import Rows, forks, placing
 from meshcut.errors import BadInput, BrokenRule, DataFault
 from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, leaves_of
 from meshcut.frontend.torch.recording import reshaping
@@ -311,7 +311,11 @@ class Wall:
             with forbidden(self._schedule, self.recorded_run.recorder.session, batches.name, own):
                 return read()
 
-        return self._run(batches.name, steps, partial(self._apart_from_scheduler, without_schedule), batches.function)
+        # A fork outlasts this call, and makes the batches of later steps too.
+        with forks.guarded(lambda read: self._run(batches.name, max(steps, 1), read, batches.function)):
+            return self._run(
+                batches.name, steps, partial(self._apart_from_scheduler, without_schedule), batches.function
+            )
 
     def scheduled(self, step: int, moves: bool = False) -> dict[str, Any]:
         """Returns the leaves that the schedule adds to a batch. If it `moves`, the scheduler is then at that step."""
