@@ -85,3 +85,23 @@ def test_what_each_step_makes_anew_is_left_out_and_named(caplog):
     job, _ = job_and_step(lambda it, new: it.update(a=new * new.sum()))
     assert not [name for name in initial_state(job) if name.startswith("kept/")]
     assert "Each step sets model.it[a] anew" in caplog.text
+
+
+def test_the_average_of_diffusers_is_saved():
+    average = pytest.importorskip("diffusers.training_utils").EMAModel
+
+    def made():
+        model, optimizer = make()
+        model.average = average(model.parameters())
+        return model, optimizer
+
+    def step(model, optimizer, x):
+        metrics = stateful_jobs.step(model, optimizer, x)
+        model.average.step(model.parameters())
+        return metrics
+
+    job, (model, optimizer) = meshcut.torch.job({"data": 1}, made, step, stateful_jobs.batch), made()
+    state = translated(job, initial_state(job), STEPS).tensors
+    for n in range(STEPS):
+        step(model, optimizer, stateful_jobs.batch(n))
+    np.testing.assert_allclose(state["kept/model.average.shadow_params[1]"], model.average.shadow_params[1], rtol=1e-5)

@@ -21,7 +21,7 @@ from meshcut.frontend.torch.symbolic.callers import is_called_by_model
 from meshcut.frontend.torch.symbolic.extremes import Extremes
 from meshcut.frontend.torch.symbolic.numbers import NOT_CAUGHT, Number
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of, entangle
-from meshcut.project.own_code import is_users_file
+from meshcut.project.own_code import is_model_file, is_users_file
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
 _MATH = "sqrt exp expm1 log log1p log2 log10 sin cos tan tanh atan erf isnan isinf isfinite".split()  # noqa: SIM905
@@ -60,6 +60,7 @@ class PythonMath:
     """Has `math`'s functions take a `Number`.
 
     So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers in a snapshot.
+    A library's class that keeps such a number, as an average of weights does, gets `min` and `max`.
     """
 
     def __init__(self, snapshot: Snapshot) -> None:
@@ -69,6 +70,12 @@ class PythonMath:
         functions += [function for kind in kinds for function in _functions_beside(kind)]
         functions += _functions_beside(private.BatchNorm)
         self._namespaces = list({id(each.__globals__): each.__globals__ for each in functions}.values())
+        kinds = {type(place.group.owner.thing) for place in snapshot.numbers.values()}
+        counting = [x for kind in kinds for x in _functions_beside(kind) if is_model_file(x.__code__.co_filename)]
+        self._counting, functions = (
+            list({id(x.__globals__): x.__globals__ for x in counting}.values()),
+            functions + counting,
+        )
         self._as_objects = {(id(x.__globals__), name) for x in functions for name in _not_only_called(x.__code__)}
         self._substitutes: dict[Any, Any] = {getattr(math, name): _unary(name) for name in _MATH}
         self._substitutes[math.pow] = partial(_power, math.pow)
@@ -84,6 +91,7 @@ class PythonMath:
         builtins: dict[str, Any] = {"max": _extreme(max, torch.gt, extremes), "min": _extreme(min, torch.lt, extremes)}
         builtins |= {"float": _conversion(float), "int": _conversion(int), "type": _TYPE}
         added = [(each, name) for each in self._namespaces for name in builtins if name not in each]
+        added += [(each, name) for each in self._counting for name in ("max", "min") if name not in each]
         added = [(each, name) for each, name in added if name == "type" or (id(each), name) not in self._as_objects]
         for variables, name in added:
             variables[name] = builtins[name]
