@@ -112,6 +112,7 @@ KINDS = {
     "stranger": HARMLESS,
     "clock-jump": HARMLESS,
     "full-disk": _DISK_TROUBLE,
+    "tight-disks": Kind(Abort.MAY, exits=(143,), hides_state=True),
     "slow-disk": HARMLESS,
     "failing-disk": _DISK_TROUBLE,
     "passing-read-error": _WORKER_DIES,

@@ -187,6 +187,9 @@ def draw_scenarios(
         scenarios += _draw_wrong_bits(seed, rounds)
     if "stall-shared" in stalling:
         scenarios += _draw_bucket_faults(seed, rounds, only)
+    room = random.Random(f"{seed}-room")
+    tight = _draw_singles(["tight-disks"], rounds, only, [*(layouts or LAYOUTS)], room)
+    scenarios += _in_runs(f"{seed}-room", tight, room)
     scenarios += _draw_resizes(seed, rounds, only, shrinking)
     heavy = [name for name in layouts or ([] if only else LAYOUTS) if name in HEAVY_MOVES]
     scenarios += [Scenario(f"{seed}-{name}", name, HEAVY_MOVES[name]) for name in heavy]

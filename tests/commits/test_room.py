@@ -7,15 +7,20 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import jax.numpy as jnp
+import numpy as np
 import pytest
 
-from meshcut.commits import Identity, Save, SaveFailed, Shards, UncachedDisk
+import meshcut
+from meshcut.commits import Disk, Identity, Machine, Placement, Save, SaveFailed, Shards, UncachedDisk
 from meshcut.commits.disk import Content
 from meshcut.commits.failures import BadCopy, DiskFull
 from meshcut.commits.replication.surplus import Deletions
 from meshcut.commits.shards import log_room
 from meshcut.commits.shards.peers import Peers, Pull, RemoteCopy
+from meshcut.rpc import Address
 from meshcut.runtime.config import KeptCommit
+from meshcut.runtime.protocol.coordinator.room import find_lack
 from meshcut.runtime.protocol.events import MeasureRoom
 from meshcut.runtime.services.room import LocalRoom
 from meshcut.system import transfers
@@ -157,3 +162,26 @@ def test_a_local_disk_keeps_room_for_its_copy_of_the_log(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "posix_fallocate", no_room)
     with pytest.raises(DiskFull):
         shards.put(Save(1, 2), 0, [b"shard"])
+
+
+@pytest.mark.processes
+def test_a_new_run_without_the_room_to_go_on_committing_is_refused_but_frozen_leaves_count_once(tmp_path, monkeypatch):
+    def step(state, x):
+        return {"frozen": state["frozen"] + 0 * jnp.ones(9000), "trained": state["trained"] + x}, {}
+
+    job = meshcut.Job({"d": 1}, lambda _: {"frozen": jnp.ones(9000), "trained": jnp.ones(1000)}, np.float32, step)
+    flags = {"steps": 9, "commit_every": 1, "run_dir": tmp_path / "run", "observers": []}
+    monkeypatch.setattr(Disk, "free_bytes", lambda *_: 56_000)
+    with pytest.raises(meshcut.BadInput, match=r"has room for 56.* kB, and the run needs 60.* kB"):
+        meshcut.train(job, keep=5, **flags)
+    assert not (tmp_path / "run").exists()
+    assert meshcut.train(job, keep=4, **flags).committed_step == 9
+
+
+def test_local_disks_are_judged_by_their_share_of_the_copies_unless_a_spare_can_stand_in():
+    machines = tuple(Machine(f"m{rank}", Address(), (rank,), f"d{rank}") for rank in range(3))
+    free = {"m0": 200, "m1": None, "m2": 199}
+    assert "The disk of m2 has room for 199 B" in find_lack(Placement(machines), 300, free)
+    assert find_lack(Placement(machines), 300, free | {"spare": 199})
+    assert not find_lack(Placement(machines), 300, free | {"spare": 200})
+    assert not find_lack(Placement(machines), 300, free | {"m2": 200})

@@ -25,6 +25,8 @@ class Compiled:
     _result_shapes: Mapping[str, Any] | None = None
     later: Mapping[int, "Compiled"] = field(default_factory=dict)
     """The plans for a job's `shape_changes`, by the number of their first batch."""
+    trained_bytes: int = 0
+    """The size of the state's leaves that depend on the batch, if the job was compiled to run. Others may be frozen."""
 
     def worst(self, figure: str) -> int:
         """Returns the largest value that one of a bundle's figures has for any of the job's shapes."""

@@ -71,6 +71,7 @@ def _compile_to_run(job: Job, options: Options) -> Compiled:
             job, options.ignore_constraints, options.target.platform, frozenset(options.loaded), options.saved
         )
     shortcuts = cache.Shortcuts(imported) if options.cache else None
+    trained_bytes = _trained_bytes(imported["step"])
 
     def the_long_way() -> Compiled:
         functions = {name: simplified(each) for name, each in imported.items()}
@@ -83,8 +84,18 @@ def _compile_to_run(job: Job, options: Options) -> Compiled:
 
     if shortcuts and (entry := shortcuts.follow(_request(mesh, cap_bytes, options))):
         shapes = {name: each.result_shapes for name, each in imported.items()}
-        return Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: the_long_way().functions, shapes)
-    return the_long_way()
+        compiled = Compiled(entry.bundle, entry.plan_file, cap_bytes, lambda: the_long_way().functions, shapes)
+    else:
+        compiled = the_long_way()
+    return replace(compiled, trained_bytes=trained_bytes)
+
+
+def _trained_bytes(step: TracedFunction) -> int:
+    of_batch = {step.graph.params[position] for position in step.batch}
+    for op in step.graph.ops:
+        if not of_batch.isdisjoint(op.operands):
+            of_batch.update(op.results)
+    return sum(value.type.bytes for value in step.graph.results[: step.carried] if value in of_batch)
 
 
 @without_garbage_collection()

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import functools
+import os
 import re
 import time
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
@@ -277,6 +278,15 @@ class Shards:
             open_bytes = sum(map(self._size_of, open_saves))  # It comes first, since those saves are growing.
             if (free := self.store.free_bytes()) is not None:
                 return (free + open_bytes) // size if latest and (size := self._size_of(latest)) else least_known
+        return None
+
+    def room_for_a_new_run(self) -> int | None:
+        """Returns the bytes that saves can take if none here is committed, or None if that is not known."""
+        with contextlib.suppress(OSError):
+            if not self.is_remote:
+                shards = self.run_dir.absolute() / "shards"
+                free = self._disk.free_bytes(next(filter(os.path.exists, (shards, *shards.parents))))
+                return None if free is None else free + sum(map(self._size_of, self.saves()))
         return None
 
     def _size_of(self, save: Save) -> int:

@@ -13,6 +13,7 @@ from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.latecomers import Latecomers
 from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.room import find_lack
 from meshcut.runtime.protocol.coordinator.stopping import Stopping
 from meshcut.runtime.protocol.coordinator.training import Training
 from meshcut.runtime.protocol.messages import Cause
@@ -150,4 +151,8 @@ class Gathering:
             if problem := self._membership.cannot_keep_copies(copies):
                 return End(problem)
             self._placement = choose_partners(self._machines, copies, self._membership.last_placement)
+            is_new = self._lead.commits.step is None and not self._membership.stepped_in
+            free = {one.status.machine: one.status.free_bytes for one in self._membership.members.values()}
+            if is_new and (lack := find_lack(self._placement, self._lead.config.needed_bytes, free)):
+                return End(lack)
         return Place(self._resizing.request(self._placement, self._lead.start_step))

@@ -14,13 +14,39 @@ Failing that the oldest save is tried all the same, since it may be smaller than
 """
 
 import math
-from collections import deque
-from collections.abc import Iterable
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping
 from typing import Protocol
 
+from meshcut.commits import Placement
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.pacing import MAX_OPEN_QUICK_SAVES, StepWindow
 from meshcut.runtime.protocol.messages import Room
+from meshcut.support.units import describe_bytes
+
+
+def explain_lack(place: str, free_bytes: int, needed_bytes: int) -> str:
+    """Returns why a new run does not start."""
+    return (
+        f"{place} has room for {describe_bytes(free_bytes)}, and the run needs {describe_bytes(needed_bytes)} there "
+        "for a save beside the commits that it keeps. It would soon stop committing. Free some room or lower --keep, "
+        "or give --survive 0 with the --copies that you want to try all the same."
+    )
+
+
+def find_lack(placement: Placement, needed_bytes: int, free_bytes: Mapping[str, int | None]) -> str | None:
+    """Returns why local disks are too small for a new run, unless spares can stand in for those that are."""
+    ranks = sum(len(machine.ranks) for machine in placement.machines)
+    held: Counter[str] = Counter()
+    for machine in placement.machines:
+        held.update({holder.name: len(machine.ranks) for holder in placement.holders(machine.ranks[0])})
+    needs = {name: needed_bytes * count // ranks for name, count in held.items()}
+    room = {name: math.inf if free is None else free for name, free in free_bytes.items()}
+    short = [name for name, need in needs.items() if room[name] < need]
+    spares = [name for name in room.keys() - needs.keys() if room[name] >= max(needs.values(), default=0)]
+    if len(short) <= len(spares):
+        return None
+    return explain_lack(f"The disk of {short[0]}", int(room[short[0]]), needs[short[0]])
 
 
 class Keeper(Protocol):

@@ -70,6 +70,7 @@ class ProgramFetched(Event, frozen=True):
     """An estimate of how long a worker takes to fill a slot, or None if this machine is to have no slots."""
     copy_cost: CopyCost | None = None
     """It is None if this machine is to hold no copies of another's slots."""
+    free_bytes: int | None = None
 
 
 class ChildStarted(Event, frozen=True):

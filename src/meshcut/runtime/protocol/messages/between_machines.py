@@ -66,6 +66,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     """What its disk fails together with, or "" if that is not known."""
     directory: str = ""
     """The identifier of its run directory, by which the leader tells whether two agents share one."""
+    free_bytes: int | None = None
+    """The room that its local disk had for a new run when the program came."""
     program: str | None = None
     """The id of the program that it has fetched."""
     generation: int = 0
