@@ -45,7 +45,7 @@ With no spare there is no such mesh. No protocol can commit it then, short of co
 So the stop waits 5 s, names the steps, and exits with 1. Copies of [slots](slots.md) on a partner would save the part, but still need a machine to write it from.
 
 A drain is the same as a loss once its agent has left. On shared storage it therefore waits for undone steps, up to the stall limit. On local disks it waits only 2 s, because its disk may hold one of the two copies
-of every commit, and a pre-emption does not wait.
+of every commit, and a pre-emption does not wait. But it [stays for a kept step](bugs/drained_machine_leaves_with_its_kept_step.md), which only has to be written.
 
 Both limits held in the replay after a crash, but not in the silent one after a NaN: once its wait was over, the drain asked for the last reported step all the same. It now asks for the last granted one.
 While the leader is itself stopping or handing over, a machine is still held for as long as the replay runs. We considered letting it go after 2 s there too. But `submit --hosts` stops by hand-overs, and Ctrl-C also drains the leader's own machine, so both would give up reported steps.

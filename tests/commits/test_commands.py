@@ -13,7 +13,7 @@ from safetensors.numpy import load_file
 
 from meshcut import commits, rpc
 from meshcut.commits.etcd.client import EtcdCluster, refuse_if_open
-from meshcut.commits.replication.copies import remember_address
+from meshcut.commits.replication.noted_address import remember_address
 from tests.commits.support import flip_byte, meshcut, meshcut_json
 from tests.runtime.commands import JOB, STEPS, Command, eventually, train
 from tests.support.needs import needs_etcd

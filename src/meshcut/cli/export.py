@@ -16,7 +16,7 @@ from meshcut.api import exporting
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, etcd_settings
 from meshcut.cli.options import exit_by_exception_on_signals
 from meshcut.commits.disk import CopyingDisk
-from meshcut.commits.replication.copies import remembered_address
+from meshcut.commits.replication.noted_address import remembered_address
 from meshcut.errors import BadInput
 from meshcut.rpc.tcp import listen_on_first
 from meshcut.storage.permissions import refuse_if_exposed

@@ -18,12 +18,10 @@ import threading
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TypeVar
 
 from meshcut import rpc
 from meshcut.commits import locks, ownership
-from meshcut.commits.disk import Disk, publish
 from meshcut.commits.failures import (
     BadCopy,
     CopyRefused,
@@ -61,11 +59,10 @@ from meshcut.commits.shards.peers import (
 from meshcut.commits.shards.reserves import FIRST_NUMBER
 from meshcut.commits.shards.shard_file import NO_FILE, SCRATCH_BYTES, ShardFile
 from meshcut.commits.shards.shards import Shards
-from meshcut.errors import BadInput, MeshcutError
+from meshcut.errors import MeshcutError
 from meshcut.system import transfers
 from meshcut.system.threads import in_background
 
-ADDRESS_FILE = "address"
 PULL_THREADS = 4
 """This many shards at a time keep a fast disk busy."""
 HEAL_THREADS = 8
@@ -76,24 +73,6 @@ STAND_INS = 3
 LEAVING_TOO = "it is leaving too"
 
 T = TypeVar("T")
-
-
-def remember_address(run_dir: str | Path, address: rpc.Address) -> None:
-    """Notes where this directory's service listens, so that `meshcut serve` can take the place that the log names."""
-    with contextlib.suppress(BadInput):
-        if remembered_address(run_dir) == address:
-            return
-    publish(Disk(), Path(run_dir) / ADDRESS_FILE, [f"{address}\n".encode()], replace=True)
-
-
-def remembered_address(run_dir: str | Path) -> rpc.Address:
-    """Returns the address that `remember_address` stored, or raises BadInput."""
-    try:
-        return rpc.Address.parse((Path(run_dir) / ADDRESS_FILE).read_text().strip())
-    except (OSError, ValueError):
-        raise BadInput(
-            f"No agent has noted its address in {run_dir}. Give --listen, and name that in `meshcut export --from`."
-        ) from None
 
 
 class CopyService:

@@ -16,7 +16,7 @@ from meshcut.commits.log import entries
 from meshcut.commits.log.entries import Entry, Head
 from meshcut.commits.log.log import CommitLog
 from meshcut.commits.records import Commit, LogExtent, Placement
-from meshcut.commits.replication.copies import remembered_address
+from meshcut.commits.replication.noted_address import remembered_address
 from meshcut.commits.replication.survivors import Fetched, Survivors
 from meshcut.commits.shards.shards import Shards
 from meshcut.errors import BadInput

@@ -23,7 +23,7 @@ from meshcut.commits import (
 )
 from meshcut.commits.failures import BadCopy, CopyRefused, WrongDirectory
 from meshcut.commits.locks import allow_pins
-from meshcut.commits.replication.copies import remember_address, remembered_address
+from meshcut.commits.replication.noted_address import remember_address, remembered_address
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
     AgentSetup,
