@@ -8,6 +8,7 @@ from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.calls import Standing
 from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Confirm, Confirmed, Grant, Start
+from meshcut.runtime.protocol.set_batches import MachineSets, SetOffer
 from tests.simulation.room import limit_disks, play_room_seed, save_bytes, slow_down, strays
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
 from tests.simulation.test_scripted_faults import Scripted
@@ -179,3 +180,13 @@ def test_a_loop_that_is_leaving_does_not_wait_behind_a_step_that_has_no_machines
     actions = loop.ask(request_type(is_impatient=True)) + loop.hear_leader(replace(standing, saves_confirmed=1))
     assert [bool(each.error) for each in actions if isinstance(each, caller.Reply)] == [True, False]
     assert loop.steps_done == 21
+
+
+def test_a_stop_gives_up_no_reported_step_for_an_evaluation_that_is_being_compiled(monkeypatch):
+    with Scripted(step_s=0.3, commit_every=500) as world:
+        reach(world, 30)
+        world.worker(3).kill()
+        monkeypatch.setattr(MachineSets, "offer", lambda *_: SetOffer(stuck_step=10))
+        ENDS["stop"](world)
+        run_until(world, lambda: world.outcome(0))
+        assert world.outcome(0).committed_step == last_step(world) >= 30
