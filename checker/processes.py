@@ -2,11 +2,15 @@
 
 import contextlib
 import ctypes
+import errno
 import os
 import select
 from pathlib import Path
 
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = ctypes.c_long(424), ctypes.c_long(434)
+_NO_SUCH_PROCESS = errno.ESRCH, errno.EINVAL, errno.ENOENT
+"""The last two are for the id of a thread."""
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 def status(pid: int) -> dict[str, str] | None:
@@ -24,7 +28,9 @@ class Followed:
 
     def __init__(self, pid: int) -> None:
         self.pid = pid
-        self._handle = ctypes.CDLL(None).syscall(_SYS_PIDFD_OPEN, ctypes.c_long(pid), ctypes.c_long(0))
+        self._handle = _libc.syscall(_SYS_PIDFD_OPEN, ctypes.c_long(pid), ctypes.c_long(0))
+        if self._handle < 0 and (number := ctypes.get_errno()) not in _NO_SUCH_PROCESS:
+            raise OSError(number, os.strerror(number))
 
     def __del__(self) -> None:
         if self._handle >= 0:
@@ -45,7 +51,7 @@ class Followed:
     def send_signal(self, number: int) -> None:
         """Does nothing once the process has been waited for."""
         arguments = map(ctypes.c_long, (self._handle, number, 0, 0))
-        ctypes.CDLL(None).syscall(_SYS_PIDFD_SEND_SIGNAL, *arguments)
+        _libc.syscall(_SYS_PIDFD_SEND_SIGNAL, *arguments)
 
 
 def is_running(pid: int) -> bool:

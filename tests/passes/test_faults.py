@@ -16,6 +16,7 @@ from meshcut.compiler import Options, compile_function, compile_job
 from meshcut.compiler.additions import compile_addition
 from meshcut.compiler.proposals import attention
 from meshcut.frontend.reshaping import Reshaper
+from meshcut.ir.verify import InvalidGraph
 from meshcut.passes import FuseAttention, UpdateRows
 from meshcut.passes.attention import fuse, left_alone
 from meshcut.passes.faults import STRICT_VARIABLE, pass_over, with_steady_faults
@@ -83,6 +84,12 @@ def test_a_fault_in_one_rewrites_analysis_leaves_the_others(monkeypatch, caplog)
     monkeypatch.delenv(STRICT_VARIABLE)
     monkeypatch.setattr(UpdateRows, "applies_to", lambda *_: len(None))
     assert plan_hash("first", cache=False) == wanted and "a fault in Meshcut" in caplog.text
+
+
+def test_a_rewrite_whose_result_is_invalid_is_left_out(monkeypatch, caplog):
+    failing(monkeypatch, itertools.repeat(InvalidGraph("a decision has no origin")))
+    assert plan_hash("first", cache=False) == plan_hash("first", cache=False, as_written=True)
+    assert "has no origin" in caplog.text
 
 
 def test_faults_that_differ_each_time_give_no_plan():

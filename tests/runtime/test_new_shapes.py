@@ -211,6 +211,10 @@ def test_a_resume_under_another_cap_has_the_same_bits(tmp_path):
     assert digest("capped", 4, None) == digest("undisturbed", 4, "24MB")
     with pytest.raises(meshcut.MeshcutError, match="Raise it, or add --allow-change plan"):
         digest("free", 4, "24MB")
+    with pytest.raises(meshcut.MeshcutError, match="does not fit"):
+        digest("raised", 2, "6MB")
+    digest("raised", 2, "24MB")
+    assert digest("raised", 4, None)
 
 
 def test_an_accelerators_workers_load_new_shapes_too(tmp_path):

@@ -24,6 +24,7 @@ from multiprocessing.connection import Connection
 from typing import Any, ClassVar, NamedTuple
 
 from meshcut.errors import MeshcutError
+from meshcut.system.stop_signals import STOP_SIGNALS
 
 IDLE_S = 5.0
 """How long an idle compiler waits for more work before it is ended."""
@@ -85,7 +86,18 @@ class Compiler:
         self._timer: threading.Timer | None = None
 
     def compile(self, code: bytes, deadline_s: float | None = None, **request: Any) -> Reply:
-        """Compiles a StableHLO module, and releases the compiler. Raises TimeoutError once the deadline has passed."""
+        """Compiles a StableHLO module, and releases the compiler. Raises TimeoutError once the deadline has passed.
+
+        If the process is killed from outside, another takes its place, once.
+        """
+        try:
+            return self._compile(code, deadline_s, request)
+        except CompilerDied as died:
+            if -died.status not in (signal.SIGKILL, *STOP_SIGNALS):
+                raise
+        return Compiler(self._platform_module, self.environment)._compile(code, deadline_s, request)
+
+    def _compile(self, code: bytes, deadline_s: float | None, request: dict[str, Any]) -> Reply:
         is_busy = True
         try:
             self._connection.send_bytes(json.dumps(request).encode())
@@ -157,5 +169,6 @@ def _serve(platform: Any, connection: Connection) -> None:
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for number in STOP_SIGNALS:  # They reach a whole process group, and are for the command.
+        signal.signal(number, signal.SIG_IGN)
     _serve(importlib.import_module(sys.argv[1]), Connection(int(sys.argv[2])))

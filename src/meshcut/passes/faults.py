@@ -10,6 +10,7 @@ from contextvars import ContextVar
 from typing import TypeVar
 
 from meshcut.errors import MeshcutError
+from meshcut.ir.verify import InvalidGraph
 from meshcut.support.contexts import setting
 
 logger = logging.getLogger(__name__)
@@ -29,7 +30,8 @@ def pass_over(error: Exception, activity: str) -> None:
     """Notes that a rewrite is left out. An interrupt, or an error of the user's or the machine's, is raised instead."""
     if interrupt := _interrupt_behind(error):
         raise interrupt
-    if isinstance(error, MeshcutError | MemoryError | OSError | Warning) or os.environ.get(STRICT_VARIABLE) == "1":
+    is_ours = isinstance(error, InvalidGraph) or not isinstance(error, MeshcutError | MemoryError | OSError | Warning)
+    if not is_ours or os.environ.get(STRICT_VARIABLE) == "1":
         raise error
     if (faults := _faults.get()) is None:
         _warn(activity, repr(error))

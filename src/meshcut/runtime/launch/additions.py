@@ -137,9 +137,9 @@ class PlanAdditions:
     def add(self, name: str, traced: TracedFunction, title: str) -> None:
         """Compiles a function of the state under a name. It raises DoesNotFit if the cap has no room for that."""
         with on_host():
-            addition, figures, _ = self._as_first_planned(name, traced, title)
+            (addition, figures, _), cap = self._as_first_planned(name, traced, title)
         if own_name(name) == "step":
-            hashes = Hashes(graph_hash(traced), self.bundle.plan_hash[:8], addition.program_hash[:12])
+            hashes = Hashes(graph_hash(traced), self.bundle.plan_hash[:8], addition.program_hash[:12], cap)
             if hashes.has_other_plan_than(self._earlier(name)):
                 raise BadInput(
                     "The step gets another plan than it had for these shapes, and may round differently. "
@@ -154,19 +154,27 @@ class PlanAdditions:
         found = {name: getattr(figures, name) for name in ("sent_bytes", "machine_sent_bytes", "collectives")}
         self.bounds = worst(self.bounds, found | {"peak_bytes": peak_bytes, "process_bytes": process_bytes})
 
-    def _as_first_planned(self, name: str, traced: TracedFunction, title: str) -> additions.Certified:
-        """Plans for the cap in the options, which the run had when its plan was made, unless nothing fits that."""
-        cap_bytes, first_bytes = self.bundle.cap_bytes, self.options.cap_bytes()
-        if first_bytes != cap_bytes:
-            try:
-                found = compile_addition(name, traced, replace(self.bundle, cap_bytes=first_bytes), self.options, title)
-            except DoesNotFit:
-                pass
-            else:
-                if fits(with_additions(self.bundle, [found.addition])):
-                    return found
-                raise DoesNotFit(f"The run's plan for {title} is over this cap. Raise it, or add --allow-change plan.")
-        return compile_addition(name, traced, self.bundle, dataclasses.replace(self.options, memory=cap_bytes), title)
+    def _as_first_planned(self, name: str, traced: TracedFunction, title: str) -> tuple[additions.Certified, str]:
+        """Plans for the cap that the function has had, or else for that of the run's plan, unless nothing fits that.
+
+        It also returns the `Hashes.cap`.
+        """
+
+        def under(cap_bytes: int | None) -> additions.Certified:
+            options = dataclasses.replace(self.options, memory=cap_bytes)
+            return compile_addition(name, traced, replace(self.bundle, cap_bytes=cap_bytes), options, title)
+
+        earlier, cap_bytes = self._earlier(name).cap, self.bundle.cap_bytes
+        first_bytes = (int(earlier) or None) if earlier else self.options.cap_bytes()
+        if first_bytes == cap_bytes:
+            return under(cap_bytes), earlier
+        try:
+            found = under(first_bytes)
+        except DoesNotFit:
+            return under(cap_bytes), str(cap_bytes or 0)
+        if not fits(with_additions(self.bundle, [found.addition])):
+            raise DoesNotFit(f"The run's plan for {title} is over this cap. Raise it, or add --allow-change plan.")
+        return found, earlier
 
     def forget(self, name: str) -> None:
         """Drops a caller's function that no worker can still hold."""

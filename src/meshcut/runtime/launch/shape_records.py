@@ -44,6 +44,8 @@ class Hashes(NamedTuple):
     graph: str = ""
     beside: str = ""
     plan: str = ""
+    cap: str = ""
+    """The memory cap that it was planned for, if the run's first had no room for it. No cap is 0."""
 
     @classmethod
     def parse(cls, text: str) -> "Hashes":
