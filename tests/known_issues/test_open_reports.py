@@ -38,7 +38,7 @@ def test_a_killed_coordinators_committed_steps_are_in_the_history(tmp_path):
     with train(
         tmp_path / "run", *flags, mesh="data=1,model=1", prefix=in_service(tmp_path, "coordinator", patch)
     ) as run:
-        eventually(lambda: (tmp_path / "slow").exists() and (open_log(run.run_dir).step or 0) > 4)
+        eventually(lambda: (tmp_path / "slow").exists() and getattr(open_log(run.run_dir).latest, "step", 0) > 4)
         os.kill(run.pid("coordinator_started"), signal.SIGKILL)
         run.await_event("commit", run.await_event("resume")["time"])
         shows(4 not in [event["step"] for event in run.events("step")])
