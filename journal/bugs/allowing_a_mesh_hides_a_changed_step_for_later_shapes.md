@@ -9,3 +9,5 @@
 **Test.** `test_a_resume_refuses_a_step_that_has_changed_only` in tests/runtime/test_new_shapes.py.
 
 **Cost.** A change of mesh traces the step once for each recorded shape.
+
+**A second try.** An independent test of the fix found that `--allow-change state` dropped the records in the same way, and that a change of mesh which was killed before its first commit then compared the old mesh's records with the new one. Only `program` drops them now, and they count only if their commit has one of the run's meshes.

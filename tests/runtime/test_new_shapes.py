@@ -86,6 +86,8 @@ def test_a_resume_refuses_a_step_that_has_changed_only_for_a_later_shape(tmp_pat
     for mesh in ("data=1,model=1", "data=2,model=1"):
         with train(tmp_path, "--set", "modulus=5", "--allow-change", "mesh", steps=9, mesh=mesh, job=JOB) as run:
             assert "program: the step is not that of the run for " in run.refusal()
+    with command(9, "--set", "modulus=5", "--allow-change", "state") as run:
+        assert "program: the step is not that of the run for " in run.refusal()
     with command(5, "--set", "modulus=5", "--allow-change", "program") as run:
         run.result()
     with command(6, "--set", "modulus=5") as run:
@@ -94,6 +96,20 @@ def test_a_resume_refuses_a_step_that_has_changed_only_for_a_later_shape(tmp_pat
         tmp_path, "--set", "modulus=5", "--allow-change", "mesh", steps=7, mesh="data=2,model=1", job=JOB
     ) as run:
         run.result()
+
+
+def test_a_change_of_mesh_that_ended_before_its_first_commit_may_be_given_again(tmp_path):
+    def take_steps(data, *numbers):
+        job = build({"data": data, "model": 1})
+        with meshcut.open(job, run_dir=tmp_path, allow_changes=["mesh"]) as run:
+            for number in numbers:
+                run.step(job.batch(number))
+        return open_log(tmp_path)
+
+    take_steps(1, 0, 1)
+    log = take_steps(2)
+    assert log.run.schema.mesh.size == 2 and log.latest.data.steps
+    assert take_steps(2, 1).latest.step == 3
 
 
 def test_a_run_is_not_told_to_plan_again_because_a_release_has_other_costs(tmp_path, monkeypatch, capfd, caplog):
