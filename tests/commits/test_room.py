@@ -185,3 +185,15 @@ def test_local_disks_are_judged_by_their_share_of_the_copies_unless_a_spare_can_
     assert find_lack(Placement(machines), 300, free | {"spare": 199})
     assert not find_lack(Placement(machines), 300, free | {"spare": 200})
     assert not find_lack(Placement(machines), 300, free | {"m2": 200})
+
+
+@on_machines
+async def test_healing_that_nobody_waits_for_is_no_progress(machines, _):
+    await machines.commit(1)
+    before = transfers.advances()
+    with transfers.watched(lambda: True, is_awaited=False), machines.services[0].connect() as pool:
+        await machines.services[0].heal(machines.log.checkpoint(), pool)
+    assert transfers.advances() == before
+    with machines.services[0].connect() as pool:
+        await machines.services[0].heal(machines.log.checkpoint(), pool)
+    assert transfers.advances() > before

@@ -5,6 +5,7 @@ import subprocess
 import sys
 from unittest.mock import MagicMock, Mock
 
+import ml_dtypes
 import numpy as np
 import pytest
 
@@ -61,10 +62,18 @@ def test_no_thread_that_copies_a_leaf_is_given_a_view_of_it():
     snapshot, kept = Snapshot(schema, Mock(), Mock(), Mock(), Mock(take=queue.Queue.get), Mock()), []
     snapshot._copiers = Mock(map=lambda work, *given: kept.append(given) or map(work, *given))
     leaf = np.arange(5 << 20, dtype=np.int32)
-    views = Views(Mock(view=lambda block: np.frombuffer(memoryview(block), np.int32)), are_copies=False)
+    views = Views(Mock(view=lambda block: block))
     snapshot.keep(views.of([leaf]))
     views.assert_returned()
     assert kept and np.array_equal(snapshot.blocks[0], leaf)
     kept.append(next(views.of([leaf]))[1:])
     with pytest.raises(AssertionError, match="still held"):
         views.assert_returned()
+
+
+@pytest.mark.parametrize("dtype", ["bool", "bfloat16", "int4", "complex64"])
+@pytest.mark.parametrize("shape", [(), (0, 3), (2, 3)])
+def test_a_lent_view_is_its_leaf(shape, dtype):
+    leaf = np.ones(shape, getattr(ml_dtypes, dtype, dtype))
+    (view,) = Views(Mock(view=lambda block: block)).of([leaf])
+    assert (view.shape, view.dtype, view.ctypes.data) == (leaf.shape, leaf.dtype, leaf.ctypes.data)

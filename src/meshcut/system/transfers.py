@@ -25,6 +25,7 @@ class CalledOff(Exception):
 @dataclass
 class _Watch:
     is_wanted: Callable[[], bool]
+    is_awaited: bool
     unchecked_bytes: int = 0
 
 
@@ -33,9 +34,13 @@ _advances = 0
 
 
 @contextlib.contextmanager
-def watched(is_wanted: Callable[[], bool]) -> Iterator[None]:
-    """Watches the transfers of this thread, and of those that it gives a copy of its context."""
-    token = _watch.set(_Watch(is_wanted))
+def watched(is_wanted: Callable[[], bool], is_awaited: bool = True) -> Iterator[None]:
+    """Watches the transfers of this thread, and of those that it gives a copy of its context.
+
+    Within a block that the run does not wait for, nothing counts as progress.
+    """
+    outer = _watch.get()
+    token = _watch.set(_Watch(is_wanted, is_awaited and (outer is None or outer.is_awaited)))
     try:
         yield
     finally:
@@ -46,7 +51,7 @@ def advance(moved_bytes: int) -> None:
     """Notes that a transfer has got further, and may raise CalledOff."""
     global _advances
     if watch := _watch.get():
-        _advances += 1
+        _advances += watch.is_awaited
         watch.unchecked_bytes += moved_bytes
         if watch.unchecked_bytes >= CHECK_EVERY_BYTES:
             watch.unchecked_bytes = 0

@@ -12,6 +12,7 @@ an old or corrupt disk serves is ever believed, and a bad copy never replaces a 
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import socket
 import threading
@@ -504,7 +505,7 @@ async def transfer_on(threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
             return work()
 
     try:
-        return await asyncio.get_running_loop().run_in_executor(threads, run)
+        return await asyncio.get_running_loop().run_in_executor(threads, contextvars.copy_context().run, run)
     finally:
         is_over.set()
 

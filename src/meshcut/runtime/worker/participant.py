@@ -36,7 +36,7 @@ class Participant:
         self._bundle = program.bundle
         self._rank: int | None = None
         self._state: list[Block] = []
-        self._views = Views(device, are_copies=bool(program.bundle.target.accelerator))
+        self._views = Views(device)
         self._orders: WorkerOrders | None = None
         device.load(program.bundle)
         self._memory = MemoryGuard(program.bundle, self._refused_memory)

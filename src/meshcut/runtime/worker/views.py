@@ -14,10 +14,10 @@ from meshcut.backends.interface import Block, Device
 
 
 class Views:
-    """The views that have been made since the last step. With `are_copies` they hold no leaf."""
+    """The views that have been made since the last step."""
 
-    def __init__(self, device: Device, are_copies: bool) -> None:
-        self._device, self._are_copies = device, are_copies
+    def __init__(self, device: Device) -> None:
+        self._device = device
         self._lent: list[weakref.ref[np.ndarray]] = []
 
     def of(self, blocks: Iterable[Block]) -> Iterator[np.ndarray]:
@@ -37,9 +37,10 @@ class Views:
         self._lent = []
 
     def _lend(self, block: Block) -> np.ndarray:
-        root = view = self._device.view(block)
-        while isinstance(root.base, np.ndarray):
-            root = root.base
-        if not (self._are_copies or root.flags.owndata):
-            self._lent.append(weakref.ref(root))
-        return view
+        """Every slice of the result keeps `root` alive, and nothing else does, whatever JAX may cache."""
+        view = self._device.view(block)
+        if not (view.size and view.flags.c_contiguous):  # A leaf's own memory is contiguous.
+            return view
+        root = np.frombuffer(view.reshape(-1).view(np.uint8).data, np.uint8)
+        self._lent.append(weakref.ref(root))
+        return root.view(view.dtype).reshape(view.shape)
