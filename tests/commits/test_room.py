@@ -197,3 +197,13 @@ async def test_healing_that_nobody_waits_for_is_no_progress(machines, _):
     with machines.services[0].connect() as pool:
         await machines.services[0].heal(machines.log.checkpoint(), pool)
     assert transfers.advances() > before
+
+
+@on_machines
+async def test_a_save_that_a_reader_had_pinned_makes_way_with_no_further_commit(machines, monkeypatch):
+    retired = await machines.commit(1)
+    for step in (2, 3):
+        await machines.commit(step)
+    assert machines.log.retained.is_garbage(retired) and retired in machines.shards[0].saves()
+    await make_way(machines, 0, monkeypatch)
+    assert retired not in machines.shards[0].saves()

@@ -190,6 +190,7 @@ class Copies(CopyService):
         is_beginning, self._measured_in = order.generation != self._measured_in, order.generation
         if room.has_less(room.measure(self.shards, order), room.PLENTY_OF_SAVES if is_beginning else room.ENOUGH_SAVES):
             here, others = Machine(self.name, self.location, ()), SimulatedPeers(self.agent.machine)
+            self.shards.collect(order.retained)
             with contextlib.suppress(OSError, BadCopy):
                 held = list(held_shards(self.shards, [commit for commit, _ in self._kept_commits()], here, ""))
                 while len(held) > len(held := [one for one in held if not self.give_up(others, one, order.placement)]):

@@ -3,12 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
+from meshcut.commits import Shards
 from meshcut.runtime.protocol import caller
 from meshcut.runtime.protocol.agent.progress import MachineProgress
 from meshcut.runtime.protocol.calls import Standing
+from meshcut.runtime.protocol.coordinator.room import PATIENCE_S
 from meshcut.runtime.protocol.events import Stop
 from meshcut.runtime.protocol.messages import Confirm, Confirmed, Grant, Start
 from meshcut.runtime.protocol.set_batches import MachineSets, SetOffer
+from tests.simulation.kernel import sleep
 from tests.simulation.room import limit_disks, play_room_seed, save_bytes, slow_down, strays
 from tests.simulation.test_planned_ends import ENDS, last_step, run_until
 from tests.simulation.test_scripted_faults import Scripted
@@ -190,3 +193,17 @@ def test_a_stop_gives_up_no_reported_step_for_an_evaluation_that_is_being_compil
         ENDS["stop"](world)
         run_until(world, lambda: world.outcome(0))
         assert world.outcome(0).committed_step == last_step(world) >= 30
+
+
+@pytest.mark.parametrize("copies", [None, 2])
+def test_deletions_that_hang_hold_up_neither_the_steps_nor_a_stop(copies, monkeypatch):
+    with Scripted(**THREE | {"copies": copies}) as world:
+        limit_disks(world)
+        commit_more(world, 4)
+        monkeypatch.setattr(Shards, "_delete", lambda *_: sleep(1000))
+        world.run(PATIENCE_S + 10)
+        assert "has not deleted its old saves" in str(world.events("waiting")) and world.events("save_failed")
+        reach(world, last_step(world) + 10)
+        ENDS["stop"](world)
+        world.run(30)
+        assert "Could not save" in world.outcome(0).error

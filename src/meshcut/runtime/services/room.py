@@ -92,6 +92,7 @@ class LocalRoom:
             if has_less(measured, wanted_saves) and order.placement:
                 if measured.room.saves:
                     feed(measured)
+                self._cleanup.submit(self._shards.collect, order.retained)  # A reader may have let go of a save.
                 with contextlib.suppress(OSError, BadCopy, rpc.ChannelClosed):  # The next order tries again.
                     await self._make_way(order.coordinator, order.placement, here)
                 measured = await self._after_cleanup(partial(measure, order=order))

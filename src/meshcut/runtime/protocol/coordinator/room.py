@@ -10,7 +10,8 @@ snapshots, until every disk has room for it and for all before it. With `--keep 
     20, 30       1   10 has been deleted and the room measured again, so 40 is written
 
 With more room a save is admitted as it is granted, at no cost. If none fits, commits that no flag asks for make way.
-Failing that the oldest save is tried all the same, since it may be smaller than the last.
+Failing that the oldest save is tried all the same, since it may be smaller than the last. So it is if an owner gives no
+answer and moves no bytes, as when its deletions hang. That save then fails or not by itself, and the steps go on.
 """
 
 import math
@@ -21,8 +22,11 @@ from typing import Protocol
 from meshcut.commits import Placement
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.pacing import MAX_OPEN_QUICK_SAVES, StepWindow
-from meshcut.runtime.protocol.messages import Room
+from meshcut.runtime.protocol.messages import Room, Timing
 from meshcut.support.units import describe_bytes
+
+PATIENCE_S = 20.0
+"""How long the oldest save is held for an owner that is silent. Deleting a large save may take seconds."""
 
 
 def explain_lack(place: str, free_bytes: int, needed_bytes: int) -> str:
@@ -74,6 +78,8 @@ class Ledger:
         self._is_ample = False
         """Whether the room that was last seen is more than any open saves can take."""
         self._log_length = self._made_room_at = -1
+        self._waits_since: float | None = None
+        self._has_said_so = False
         self._commits_at: deque[int] = deque(maxlen=4 * MAX_OPEN_QUICK_SAVES)
         """The log's length after each of the latest commits."""
 
@@ -87,7 +93,7 @@ class Ledger:
         if self._shared_room is None or room.log_length >= self._shared_room.log_length:
             self._shared_room = room
 
-    def review(self, commits: Keeper, local_rooms: Iterable[Room | None], effects: list[s.Effect]) -> bool:
+    def review(self, now: float, commits: Keeper, local_rooms: Iterable[Room | None], effects: list[s.Effect]) -> bool:
         """Admits the saves that have room, and returns whether there were any."""
         if commits.log is None:
             return False
@@ -100,8 +106,13 @@ class Ledger:
                 effects.append(s.MeasureRoom(self._generation, retained, tuple(saves)))
         held, rooms = self.held, set(local_rooms) if self._has_local_disks else {self._shared_room}
         fitting = min([*map(self._left_of, rooms), 1 if commits.is_frugal else math.inf])
-        if fitting < 1 and held and held[0] == saves[0]:
-            fitting = self._is_last_resort(commits, [room for room in rooms if self._left_of(room) < 1])
+        full = [room for room in rooms if self._left_of(room) < 1]
+        if all(room and room.log_length >= self._log_length for room in full):
+            self._waits_since, self._has_said_so = None, False
+            if full and held and held[0] == saves[0]:
+                fitting = self._is_last_resort(commits)
+        elif held and held[0] == saves[0]:
+            fitting = self._has_waited_in_vain(now, effects)
         admitted = (step for position, step in enumerate(saves) if position < fitting or step not in held)
         self._admitted_until = max([self._admitted_until, *admitted])
         self._is_ample = fitting >= 2 * MAX_OPEN_QUICK_SAVES
@@ -113,10 +124,22 @@ class Ledger:
             return math.inf if room else 0
         return room.saves - sum(length > room.log_length for length in self._commits_at)
 
-    def _is_last_resort(self, commits: Keeper, full: list[Room | None]) -> bool:
+    def note_transfers(self, now: float) -> None:
+        """Notes that bytes are moving, as they are while surplus copies make way."""
+        if self._waits_since is not None and now - self._waits_since < PATIENCE_S:
+            self._waits_since = now
+
+    def _has_waited_in_vain(self, now: float, effects: list[s.Effect]) -> bool:
+        """Returns whether an owner has been silent for too long. No save waits for it again until it has answered."""
+        self._waits_since = now if self._waits_since is None else self._waits_since
+        if not self._has_said_so and now - self._waits_since >= Timing().slow_s:
+            self._has_said_so = True
+            reason = "a disk has not deleted its old saves, and the next save needs their room"
+            effects.append(s.Record("waiting", {"reason": reason}))
+        return now - self._waits_since >= PATIENCE_S
+
+    def _is_last_resort(self, commits: Keeper) -> bool:
         """Has a commit make way if one can, and returns whether nothing more is to be gained by waiting."""
-        if not all(room and room.log_length >= self._log_length for room in full):
-            return False
         if self._made_room_at != self._log_length:
             self._made_room_at = self._log_length
             commits.make_room()

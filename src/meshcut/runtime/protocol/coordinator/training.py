@@ -181,7 +181,7 @@ class Training:
         """Commits the oldest complete save, and grants more steps."""
         window, commits = state.window, self._commits
         is_ending = window.run_until == window.last_step if is_stopping else state.ends.has_leavers
-        if self._admit_saves(state) | (is_ending and state.call_off_superseded(now)):
+        if self._admit_saves(now, state) | (is_ending and state.call_off_superseded(now)):
             yield Tell.WORKING
         yield from self._grant_set_batches(now, config, state, is_stopping)
         if state.sets.dispute:
@@ -226,7 +226,7 @@ class Training:
         had_skipped_save = window.has_skipped_save
         if window.extend(now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
             commits.discard_failed_save(state)
-            self._admit_saves(state)
+            self._admit_saves(now, state)
             yield Tell.WORKING
         if self.keeping.is_news and self.interval.has_long_steps:  # Otherwise the next grant is soon enough.
             yield Tell.WORKING
@@ -244,10 +244,10 @@ class Training:
             stuck.is_set_aside = True
             yield Abort(Fault(Cause.STRAGGLER, reason, min(stuck.ranks)))
 
-    def _admit_saves(self, state: GenerationState) -> bool:
+    def _admit_saves(self, now: float, state: GenerationState) -> bool:
         statuses = (member.status for member in self._membership.working)
         rooms = (status.room if status.joined == state.generation else None for status in statuses)
-        return state.ledger.review(self._commits, rooms, self._effects)
+        return state.ledger.review(now, self._commits, rooms, self._effects)
 
     def _confirm(self, now: float, state: GenerationState, is_stopping: bool) -> Iterator[Decision]:
         """Has the workers confirm the latest commit if that is due. They keep trying, unless the run is to stop."""
