@@ -196,6 +196,17 @@ def test_a_stop_gives_up_no_reported_step_for_an_evaluation_that_is_being_compil
 
 
 @pytest.mark.parametrize("copies", [None, 2])
+def test_a_save_that_waits_for_a_slow_deletion_is_no_stuck_step(copies, monkeypatch):
+    with Scripted(**THREE | {"copies": copies}, step_deadline_s=5) as world:
+        limit_disks(world)
+        commit_more(world, 4)
+        delete = Shards._delete
+        monkeypatch.setattr(Shards, "_delete", lambda *arguments: sleep(14) or delete(*arguments))
+        commit_more(world, 4)
+        assert not world.events("failure")
+
+
+@pytest.mark.parametrize("copies", [None, 2])
 def test_deletions_that_hang_hold_up_neither_the_steps_nor_a_stop(copies, monkeypatch):
     with Scripted(**THREE | {"copies": copies}) as world:
         limit_disks(world)

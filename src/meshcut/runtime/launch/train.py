@@ -35,6 +35,7 @@ from meshcut.runtime.history.location import history_of
 from meshcut.runtime.history.timeline import read_timeline
 from meshcut.runtime.launch.agent import start_agent, wait_for_agent
 from meshcut.runtime.launch.coordinator import coordinator_setup, wait_for_outcome
+from meshcut.runtime.launch.disk_room import refuse_unless_it_fits
 from meshcut.runtime.launch.reporter import Reporter
 from meshcut.runtime.launch.request import Cluster, Training, check_request
 from meshcut.runtime.launch.result import TrainResult, advise_after_going_back, exit_code_of_stop
@@ -158,6 +159,8 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None], wo
     _check_etcd_name(training, cluster, claims=False)
     prepared = prepare_run(training, cluster, training.job_source, say)
     require_closed_ports(prepared.program.bundle)
+    if not cluster.rehearsal:  # A submission is rehearsed in a folder that the run never uses.
+        refuse_unless_it_fits(storage, prepared.needed_bytes)
     _check_survival(training, dataclasses.replace(cluster, workers=workers or cluster.workers), prepared)
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
         for result in certify_smaller(prepared.program, plans.recipe, orders):
@@ -397,6 +400,7 @@ def _check(
     welcomes.result()  # Whoever answers has recorded its run, which may be this very change.
     if cluster.has_standbys and is_overtaken(open_run_log(training, cluster), prepared):
         prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
+    refuse_unless_it_fits(cluster.storage(training.run_dir), prepared.needed_bytes)
     _check_survival(training, cluster, prepared)
     if workers := cluster.local_workers(training):
         check_devices(prepared.program.bundle, workers)
