@@ -29,6 +29,11 @@ Without that, two machines that follow different placements could each count on 
 - A called-off upload at first only stopped taking new parts. The 64 MB on their way still filled the link, and the recovery took 14 s where it now takes 5.
 - Counting a second refusal of memory like other failures gave three tries, since the commit before the step counted as progress. The step's number is now remembered.
 
+## Under load
+
+Eight machines on one host trained a state of 8 × 130 MB for ten minutes with the default flags. Their ext4 disks had room for 4.2 saves, and their links carried 250 Mbit/s, or 100 for one sender.
+Two workers and an agent were killed, a machine was drained and one rebooted, and the run was stopped twice. All 2,214 steps were right, there were 17 commits, and no save failed. Each stop committed everything within 14 s.
+
 ## For the work on speed
 
 A save is held after its snapshot and before its write, and `Grant.failed_saves` ends it at any stage. Copies that are sent from memory, or repeated elsewhere, can use both as they are.

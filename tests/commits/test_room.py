@@ -20,6 +20,8 @@ from meshcut.commits.shards import log_room
 from meshcut.commits.shards.peers import Peers, Pull, RemoteCopy
 from meshcut.rpc import Address
 from meshcut.runtime.config import KeptCommit
+from meshcut.runtime.launch.request import Cluster, Training
+from meshcut.runtime.launch.train import preview
 from meshcut.runtime.protocol.coordinator.room import find_lack
 from meshcut.runtime.protocol.events import MeasureRoom
 from meshcut.runtime.services.room import LocalRoom
@@ -176,6 +178,16 @@ def test_a_new_run_without_the_room_to_go_on_committing_is_refused_but_frozen_le
         meshcut.train(job, keep=5, **flags)
     assert not (tmp_path / "run").exists()
     assert meshcut.train(job, keep=4, **flags).committed_step == 9
+
+
+@pytest.mark.processes
+def test_a_launchers_trial_does_not_judge_the_room_of_the_machine_that_submits(tmp_path, monkeypatch):
+    job = meshcut.Job({"d": 1}, lambda _: jnp.ones(1000), np.float32, lambda state, x: (state + x, {}))
+    monkeypatch.setattr(Disk, "free_bytes", lambda *_: 100)
+    trial = Training(job, {"d": 1}, 9, str(tmp_path / "run"), commit_every=1), Cluster(), print
+    assert preview(*trial, workers=1)
+    with pytest.raises(meshcut.BadInput, match="has room for 100 B"):
+        preview(*trial)
 
 
 def test_local_disks_are_judged_by_their_share_of_the_copies_unless_a_spare_can_stand_in():

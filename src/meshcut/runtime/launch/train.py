@@ -159,7 +159,7 @@ def preview(training: Training, cluster: Cluster, say: Callable[[str], None], wo
     _check_etcd_name(training, cluster, claims=False)
     prepared = prepare_run(training, cluster, training.job_source, say)
     require_closed_ports(prepared.program.bundle)
-    if not cluster.rehearsal:  # A submission is rehearsed in a folder that the run never uses.
+    if workers is None:  # What a launcher sees here may not be the run's disk.
         refuse_unless_it_fits(storage, prepared.needed_bytes)
     _check_survival(training, dataclasses.replace(cluster, workers=workers or cluster.workers), prepared)
     if orders := (plans := prepared.plans).orders(prepared.policy.min_workers, plans.course, plans.step):
