@@ -25,6 +25,7 @@ These were reasoned out, and only the chosen ones were built.
 | Have each agent decode its copy in the scrub | No messages | No. It finds no missing row, and the leader must still send the entry. Checksums from etcd do both |
 
 The roster is written by the coordinator's service, and not by its state machine. It is no decision, and so it leaves the simulator's seeds as they were.
+At first it was written every 0.25 s while machines arrived. By arithmetic, a start of 512 machines would then have sent 600 MB of rosters. So it waits for the first placement, and rests 20 ms for each machine.
 
 `commits/latest.py` has the verdict. The log in its place counts if no record knows of more: the notes beside the shards, etcd.json, hosts.json, the user's cache and the copies. Otherwise the copies count if they are beyond doubt.
 

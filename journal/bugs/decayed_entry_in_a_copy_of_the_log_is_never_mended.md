@@ -10,4 +10,4 @@
 
 **Test.** "nothing is scrubbed" among the mistakes of tests/simulation/test_log_copies.py, and `test_a_restoration_names_the_kept_steps`.
 
-**Cost.** One message to each machine for each 256 entries, in at most 2% of the time.
+**Cost.** One message to each machine for each 256 entries, paced to about 2% of the time.

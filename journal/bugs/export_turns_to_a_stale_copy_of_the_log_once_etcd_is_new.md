@@ -10,4 +10,4 @@
 
 **Test.** "an old copy needs no list" among the mistakes of tests/simulation/test_log_copies.py.
 
-**Cost.** With a secret, an export first asks each working machine how far its copy goes. A machine that drops packets adds 5 s.
+**Cost.** With a secret, an export first asks each machine of the roster how far its copy goes. A machine that drops packets adds 5 s.

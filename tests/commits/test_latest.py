@@ -18,6 +18,7 @@ from meshcut.deploy.mandate import begin_run, note_latest
 from meshcut.deploy.ssh.hosts import Host
 from meshcut.deploy.ssh.services import FoundRun, HostedRun
 from meshcut.errors import MeshcutError
+from meshcut.report.status import run_status
 from meshcut.rpc import Secret
 from meshcut.runtime.services.log_keeper import LogKeeper
 from meshcut.storage.user_cache import ExposedCache, cache_folder
@@ -118,3 +119,8 @@ def test_status_names_the_release_of_a_host_that_has_another():
     host = Host("a", None, ("false",), "/old/python")
     with pytest.raises(MeshcutError, match=r"a has Meshcut 0\.2\.0 in /old/python"):
         FoundRun(HostedRun("/run", (host,), "secret", {}), {host: facts}, {}).status()
+
+
+def test_status_knows_a_run_that_has_only_been_created(tmp_path):
+    cli.init(str(tmp_path / "run"))
+    assert run_status(tmp_path / "run").committed_step is None

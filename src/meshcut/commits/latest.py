@@ -16,6 +16,7 @@ from typing import NamedTuple
 from meshcut.commits import last_seen
 from meshcut.commits.failures import Damaged, LogUnavailable, Unreachable
 from meshcut.commits.log.log import CommitLog
+from meshcut.commits.records import Machine
 from meshcut.commits.replication.survivors import Known, Survivors
 from meshcut.commits.storages import Storage
 from meshcut.commits.storages.directories import LocalDisks
@@ -42,7 +43,7 @@ def open_latest(storage: Storage, flag: str, known: Known = Known(), survivors: 
     log, seen = storage.open_log(), known.seen
     if survivors and log.run_id:
         survivors.run = survivors.run or log.run_id
-        survivors.survey(placement.machines if (placement := log.last_placement) else ())
+        survivors.survey(_machines_of(log))
         seen = survivors.extent
     try:
         if seen.exceeds(log.extent):
@@ -53,6 +54,12 @@ def open_latest(storage: Storage, flag: str, known: Known = Known(), survivors: 
     except Damaged as error:
         raise Damaged(f"{error}{storage.advice_on_loss if isinstance(storage, LocalDisks) else ''}") from None
     return log
+
+
+def _machines_of(log: CommitLog) -> Sequence[Machine]:
+    with contextlib.suppress(Damaged):
+        return log.roster.machines
+    return placement.machines if (placement := log.last_placement) else ()
 
 
 def _describe_loss(storage: Storage, log: CommitLog) -> str:

@@ -94,7 +94,7 @@ def run_status(
         live, history = storage.is_live(), history_of(run_dir).summary()
         run, commits, started_at, problem, recheck, bars, has_gone_back = _read_log(run_dir, etcd, secret, servers)
     was_submitted = (slurm.folder_of(run_dir) / slurm.SCRIPT_NAME).exists()
-    if not (history.first_time <= history.last_time or run or problem or live or was_submitted):
+    if not (history.first_time <= history.last_time or run or started_at or problem or live or was_submitted):
         raise BadInput(f"There is no run in {run_dir}. Name the --run-dir of `meshcut train` or `meshcut submit`.")
     jobs, is_in_etcd = _slurm_jobs(run_dir) if was_submitted else None, _has_etcd(run_dir, etcd)
     if was_submitted and not (run or problem or is_in_etcd) and script_names_etcd(run_dir):

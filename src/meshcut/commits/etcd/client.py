@@ -149,8 +149,7 @@ class EtcdCluster:
                 except _FAILURES as error:
                     problems.append(f"  {endpoint}: {_explain(error)}\n")
                     refusals += any(refusal in _text_of(error) for refusal in _TLS_REFUSALS)
-                    self._members.remove(member)
-                    self._members.append(member)
+                    self._members = [*(each for each in self._members if each is not member), member]
                     continue
                 silent.remove(member)
                 yield reply

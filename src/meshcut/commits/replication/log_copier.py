@@ -14,6 +14,8 @@ from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import cast
 
+from msgspec.structs import replace
+
 from meshcut import rpc
 from meshcut.commits.failures import BadCopy, Damaged, Fenced, LogUnavailable
 from meshcut.commits.log.local_copy import KeepLog, LogShown, ShowLog
@@ -58,8 +60,8 @@ class LogCopier:
     def __init__(self, log: CopiedLog, run: str, lines: Lines) -> None:
         self.confirmed = 0
         """The greatest `LogExtent.committed` that has had all its copies."""
-        self.restored_on = ""
-        """A machine that has been seen to belong to a restored log. This one has then been given up."""
+        self.restored_on: LogShown | None = None
+        """A copy that has been seen to belong to a restored log. This one has then been given up."""
         self._log, self._run, self._lines = log, run, lines
         self._placement = Placement(())
         self._present: tuple[Machine, ...] = ()
@@ -172,7 +174,7 @@ class LogCopier:
             with contextlib.suppress(BadCopy, rpc.ChannelClosed, TimeoutError):
                 shown = await self._lines.ask(machine.address, ShowLog(self._run), LogShown)
                 if shown.sealed >= self._extent.length > 0:
-                    self.restored_on = shown.machine or machine.name
+                    self.restored_on = replace(shown, machine=shown.machine or machine.name)
 
         sound = {key for key, link in self._links.items() if not link.problem}
         await asyncio.gather(*(ask(one) for one in roster.machines if (one.name, one.address) not in sound))

@@ -17,9 +17,9 @@ from meshcut.commits import (
     Damaged,
     Fenced,
     Identity,
+    LogExtent,
     LogUnavailable,
     Machine,
-    Retained,
     Save,
     SaveFailed,
     Shards,
@@ -28,7 +28,7 @@ from meshcut.commits import (
 )
 from meshcut.commits.log.retention import least_room
 from meshcut.commits.replication.lines import Lines
-from meshcut.commits.replication.log_copier import LogCopier
+from meshcut.commits.replication.log_copier import SCRUB_SHARE, LogCopier
 from meshcut.commits.replication.recount import Census
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import CoordinatorSetup, events_dir_of
@@ -42,6 +42,9 @@ NOTE_PATIENCE_S, CACHE_PATIENCE_S = 1.0, 0.05
 LAST_COPIES_PATIENCE_S = 2.0
 PROGRESS_EVERY_S = 0.5
 ROSTER_EVERY_S, SCRUB_REST_S, STANDBY_NOTES_EVERY_S = 0.25, 10.0, 10.0
+ROSTER_REST_S = 0.02
+"""Every machine gets each roster, so the leader rests this long for each machine before it writes another."""
+LONGEST_SCRUB_REST_S = 300.0
 TRIES_OF_A_BASE = 10
 """A save whose base cannot be read this often is made again, since one bad sector must not stop all commits."""
 
@@ -82,7 +85,8 @@ class LogKeeper:
         self._turn = asyncio.Lock()
         """Keeps a change of the roster from coming between a commit and the count of its copies."""
         self._gone: set[str] = set()
-        self._is_placed = asyncio.Event()
+        self._has_placed, self._is_placed = asyncio.Event(), asyncio.Event()
+        """Whether it has ever recorded a placement, and whether it has since it last looked for a restoration."""
 
     @property
     def identity(self) -> Identity | None:
@@ -103,10 +107,11 @@ class LogKeeper:
         return answering.result()
 
     async def _carry_out(self, request: s.LogRequest) -> s.Event:
-        if self._copier and (machine := self._copier.restored_on):
+        if self._copier and (shown := self._copier.restored_on):
+            await self._note(LogExtent(shown.sealed + 1))  # So the next command here does not believe this log either.
             return s.LogFailed(
-                f"The commit log has been restored since this command began, as {machine} shows, so it may commit no "
-                "more. Resume with the --etcd that `meshcut restore` was given.",
+                f"The commit log has been restored since this command began, as {shown.machine} shows, so it may "
+                "commit no more. Resume with the --etcd that `meshcut restore` was given.",
                 permanent=True,
             )
         async with self._turn:
@@ -114,7 +119,7 @@ class LogKeeper:
             if self._copier and self._log and not isinstance(result, s.Fenced | s.LogFailed):
                 result = await self._copy(self._copier, self._log, request, result)
         if isinstance(result, s.Committed):
-            await self._note(result.log.retained)
+            await self._note(result.log.retained.extent)
             await self._remember(result.log)
         if isinstance(result, s.GenerationBegun | s.Committed | s.RolledBack | s.RecheckRecorded | s.RoomMade):
             self._cleanup_thread.submit(self._shards.collect, result.log.retained)
@@ -124,6 +129,7 @@ class LogKeeper:
         """Has the machines copy the log, and returns the answer as far as those copies bear it out."""
         if isinstance(request, s.RecordPlacement | s.RecordHeirs) and log.own_placement:
             copier.place(log.own_placement)
+            self._has_placed.set()
             self._is_placed.set()
         copier.offer(log.extent, log.recent_writes)
         is_owed = copier.confirmed < log.extent.committed
@@ -165,8 +171,12 @@ class LogKeeper:
     async def _keep_roster(
         self, copier: LogCopier, leads: Callable[[], bool], present: Callable[[], Sequence[Machine]]
     ) -> None:
-        """Tells the copies of each machine as it joins. By the time that it takes over, some may be out of reach."""
+        """Tells the copies of each machine as it joins. By the time that it takes over, some may be out of reach.
+
+        It begins with the first placement, since hundreds of machines may arrive before that.
+        """
         recorded = None
+        await self._has_placed.wait()
         while True:
             await asyncio.sleep(ROSTER_EVERY_S)
             if not ((log := self._log) and leads()):
@@ -179,6 +189,7 @@ class LogKeeper:
                         recorded, self._gone = (log.generation, machines), self._gone - gone
                         copier.include(machines)
                         copier.offer(log.extent, log.recent_writes)
+                await asyncio.sleep(ROSTER_REST_S * len(machines))
 
     def _record_roster(self, log: CommitLog, machines: Sequence[Machine], gone: set[str]) -> bool:
         """Returns whether it is recorded. Whether a commit may have landed stays as uncertain as it was."""
@@ -200,10 +211,13 @@ class LogKeeper:
                 await copier.look_for_restoration(roster)
 
     async def _keep_scrubbing(self, copier: LogCopier, leads: Callable[[], bool]) -> None:
+        took_s = 0.0
         while True:
-            await asyncio.sleep(SCRUB_REST_S)
+            await asyncio.sleep(min(max(SCRUB_REST_S, took_s / SCRUB_SHARE), LONGEST_SCRUB_REST_S))
+            began_at = time.monotonic()
             if leads():
                 await copier.scrub()
+            took_s = time.monotonic() - began_at
 
     def _remember_as_standby(self) -> None:
         with contextlib.suppress(MeshcutError, OSError):
@@ -338,13 +352,13 @@ class LogKeeper:
                 led_at = asked_at
         return replace(state, led_at=led_at)
 
-    async def _note(self, retained: Retained) -> None:
+    async def _note(self, extent: LogExtent) -> None:
         """Notes a commit beside the shards before it is reported, so that a log which loses its entry is found out.
 
         A run whose log is in etcd does not need this disk, and so does not wait for one that is stuck.
         """
         if self._noting is None or self._noting.done():
-            note = functools.partial(self._shards.note_log_extent, retained.extent)
+            note = functools.partial(self._shards.note_log_extent, extent)
             self._noting = asyncio.wrap_future(in_background(note, "note"))
             await asyncio.wait([self._noting], timeout=None if self._storage.is_shared else NOTE_PATIENCE_S)
 
