@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 
 torch = pytest.importorskip("torch")
+from torch.utils.checkpoint import checkpoint  # noqa: E402
+
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
 from tests.torch import stateful_jobs  # noqa: E402
@@ -180,11 +182,20 @@ def casts_under_an_autocast(x):
         return (weight @ weight).item() + y
 
 
+def sums_tensors_and_numbers(x):
+    total = max(0.0, x + 0.5)
+    total += 1
+    total *= x
+    (larger := max(0.0, x + 2)).mul_(3)
+    total += larger
+    return total
+
+
 SELECTED = [writes_to_from_numpy, reaches_its_callers_leaf, runs_a_hook_by_grad, writes_to_a_base, replaces_data]
 SELECTED += [writes_through_another_dtype, assigns_to_a_mangled_name, carries_a_variable_through_a_loop, imports]
 SELECTED += [is_read_through_locals, captures, assigns_in_a_test, assigns_in_an_inner_function, binds_in_one_branch]
 SELECTED += [defines_a_function_of_its_own, leaves_different_temporaries, hooks_a_tensor_of_its_own]
-SELECTED += [chooses_inside_a_generator, casts_under_an_autocast]
+SELECTED += [sums_tensors_and_numbers, chooses_inside_a_generator, casts_under_an_autocast]
 
 
 def reporting(function):
@@ -282,7 +293,22 @@ def writes_to_a_choice_of_a_choice(x):
     return y
 
 
+def rewinds_the_generator(x):
+    state, first = torch.get_rng_state(), torch.rand(())
+    if x > 0:
+        torch.set_rng_state(state)
+    return first == torch.rand(())
+
+
+def adds_to_a_tensor_or_a_number(x):
+    total = extra = x + 1 if x > 0 else 0.0
+    total += 1
+    return extra
+
+
 REFUSED = {
+    rewinds_the_generator: "repeats an earlier one",
+    adds_to_a_tensor_or_a_number: "selected from",
     writes_to_a_choice_of_a_choice: "selected from",
     hooks_a_node: "added a hook",
     leaves_a_cast_in_autocasts_cache: "autocast",
@@ -361,6 +387,10 @@ EXTREMES = {
     "the larger of several": lambda model, x: max([(model(x["x"][at]) - at).square().sum() for at in range(3)]),
     "a loser that is NaN": lambda model, x: loss_of(model, x) + max(0.0, mean_of_some_rows(model, x)),
     "a loser that overflows": lambda model, x: (y := loss_of(model, x)) + min((y * x["factor"]).exp(), 3.0),
+    "a reentrant checkpoint": lambda model, x: (
+        loss_of(model, x)
+        + max(0.0, checkpoint(lambda _: mean_of_some_rows(model, x), model.bias * 1, use_reentrant=True))
+    ),
     "a clamp": lambda model, x: (y := loss_of(model, x)) + min(max(0.5, mean_of_some_rows(model, x)), y),
     "a gradient's norm": lambda model, x: torch.autograd.grad(
         loss_of(model, x) + max(0.0, mean_of_some_rows(model, x)), model.weight, create_graph=True
@@ -387,6 +417,36 @@ def test_a_gradient_that_may_be_none_is_used_only_where_zeros_do_the_same(step):
     for made in (two_heads(torch.optim.AdamW), two_heads(torch.optim.SGD, weight_decay=0.1)):
         with pytest.raises(BadInput, match=r"(?s)may leave as None.*optimizer\.step"):
             initial_state(meshcut.torch.job({"data": 1}, made, step, batch))
+
+
+def decays_what_has_a_gradient(model, optimizer, given):
+    max(loss_of(head, given) for head in model).backward()
+    for each in model.parameters():
+        if each.grad is not None:
+            each.data.mul_(0.9)
+    optimizer.zero_grad()
+
+
+def adds_a_gradient_in_a_branch(model, optimizer, given):
+    max(losses := [loss_of(head, given) for head in model]).backward(retain_graph=True)
+    if given["factor"] > 1:
+        sum(losses).backward()
+    optimizer.step()
+    optimizer.zero_grad()
+
+
+@pytest.mark.parametrize(
+    "kind, step", [(torch.optim.SGD, decays_what_has_a_gradient), (torch.optim.AdamW, adds_a_gradient_in_a_branch)]
+)
+def test_no_way_leads_round_the_refusal_of_a_gradient_that_may_be_none(kind, step):
+    with pytest.raises(BadInput, match="may leave as None"):
+        initial_state(meshcut.torch.job({"data": 1}, two_heads(kind), step, batch))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A choice of a tensor or a number is always a tensor.")
+@pytest.mark.parametrize("use", [torch.is_tensor, lambda x: (1 - x) * 1e7])
+def test_a_number_that_is_chosen_over_a_tensor_stays_a_number(use):
+    assert_as_eager(make, reporting(lambda x: use(min(x + 2, 0.9999999))))
 
 
 def test_a_later_backward_pass_may_make_a_gradient_certain():

@@ -262,6 +262,24 @@ def test_an_error_of_pythons_arithmetic_ends_the_run(compute, is_raised):
         assert any(np.isnan(leaf) for name, leaf in state.items() if "raises" in name) == (is_raised and steps == 2)
 
 
+def test_a_kept_scalar_of_numpys_may_be_divided_by():
+    def step(model, optimizer, x):
+        kept["count"] += x.item()
+        return {"it": min(5.0, 1 / max(kept["count"], -1.0))}
+
+    kept, job = {"count": np.float64(0)}, built(step=step, batch=lambda n: torch.tensor(0.0))
+    state = translated(job, initial_state(job), 3).tensors
+    assert not any(np.isnan(leaf) for name, leaf in state.items() if name.startswith("checks/"))
+
+
+def test_a_counter_may_be_kept_in_a_tuple():
+    def step(model, optimizer, x):
+        model.pair = getattr(model, "pair", (0, 1.0))[0] + 1, 1.0
+        return stateful_jobs.step(model, optimizer, x, 0.9 ** model.pair[0])
+
+    assert_as_eager(lambda: stateful_jobs.job(step=step))
+
+
 def test_a_scheduled_decay_near_one_keeps_its_digits():
     class Decay:
         def __init__(self, optimizer):

@@ -147,12 +147,7 @@ def recomputation(node: Any) -> object:
     hooks = torch._C._autograd._top_saved_tensors_default_hooks(True)
     if hooks and getattr(hooks[0], "__qualname__", "").startswith("_recomputation_hook"):
         return hooks[0]
-    return node if is_checkpoint(node) else None
-
-
-def is_checkpoint(node: Any) -> bool:
-    """Tells whether an autograd node stands for a whole segment, whose graph is made only in the backward pass."""
-    return type(node).__name__ == "CheckpointFunctionBackward"
+    return node if type(node).__name__ == "CheckpointFunctionBackward" else None
 
 
 def running_backward_by(function: Callable[..., Any]) -> AbstractContextManager[Any]:

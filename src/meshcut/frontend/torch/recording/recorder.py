@@ -130,10 +130,11 @@ class Recorder:
 
     def _read_state(self) -> dict[str, Value]:
         """Finds the tensors of the latest snapshot that belong in the state, and returns their values."""
-        found = {leaf_name(path): x for path, x in self._snapshot.tensors.items() if isinstance(x, TracedTensor)}
+        traced = ((path, x) for path, x in self._snapshot.tensors.items() if isinstance(x, TracedTensor))
+        found: dict[str, torch.Tensor] = {leaf_name(path): x for path, x in traced}
         for path, place in self._snapshot.numbers.items():
-            place.put(Number(place.was.tensor))  # Two places may hold one number now, and differ later.
-            found[leaf_name(path)] = place.get().tensor
+            place.put(number := Number(place.was.tensor).like(place.was))  # Two places that share it may differ later.
+            found[leaf_name(path)] = number.tensor
         found = dict(sorted(found.items(), key=lambda item: not item[0].startswith(("params/", "buffers/"))))
         saved = set(map(id, self.session.model.state_dict(keep_vars=True).values()))
         state, filled, wanted = {}, set(), set()

@@ -20,7 +20,7 @@ from meshcut.frontend.torch.symbolic import refusals
 from meshcut.frontend.torch.symbolic.callers import is_called_by_model
 from meshcut.frontend.torch.symbolic.extremes import Extremes
 from meshcut.frontend.torch.symbolic.numbers import NOT_CAUGHT, Number
-from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of, entangle
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of, note_chosen
 from meshcut.project.own_code import is_model_file, is_users_file
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
@@ -181,11 +181,10 @@ def _extreme(
     def better(one: Any, other: Any) -> Any:
         if isinstance(one, TracedTensor) or isinstance(other, TracedTensor):
             result = extremes.chosen(other > one if is_better is torch.gt else other < one, other, one)
-            for each in filter(torch.is_tensor, (one, other)):
-                entangle(result, each, refusals.selected_and_written())
+            note_chosen(result, (one, other), refusals.selected_and_written())
             return result
-        one, other = (each.tensor if isinstance(each, Number) else as_number(each).tensor for each in (one, other))
-        return Number(torch.where(is_better(other, one), other, one))
+        one, other = (each if isinstance(each, Number) else as_number(each) for each in (one, other))
+        return Number(torch.where(is_better(other.tensor, one.tensor), other.tensor, one.tensor)).like(one, other)
 
     def function(*args: Any, **kwargs: Any) -> Any:
         if len(args) == 1 and not kwargs and type(args[0]) in (list, tuple, deque, GeneratorType):
@@ -206,6 +205,5 @@ def _is_known(number: Any) -> bool:
 
 def as_number(value: Any, kind: type | None = None) -> Number:
     """Returns a `Number` that equals one of Python's or NumPy's, as an int, a float or a bool."""
-    value = value.item() if hasattr(value, "item") else value
-    dtype = _DTYPES[kind or type(value)]
-    return Number(torch.full((), value, dtype=dtype))
+    plain = value.item() if hasattr(value, "item") else value
+    return Number(torch.full((), plain, dtype=_DTYPES[kind or type(plain)])).like(value)

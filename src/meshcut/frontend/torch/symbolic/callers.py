@@ -129,6 +129,12 @@ def is_called_by_model() -> bool:
     return frame is not None and _is_model_frame(frame)
 
 
+def is_called_by_operator() -> bool:
+    """Tells `x += y` from `x.add_(y)`, which PyTorch does not."""
+    frame = _caller()
+    return frame is not None and frame.f_code.co_code[frame.f_lasti] == dis.opmap["BINARY_OP"]
+
+
 def _is_pythons(frame: FrameType) -> bool:
     """Tells whether a frame only makes text for its caller, as `string.Template` does."""
     package = str(frame.f_globals.get("__name__")).partition(".")[0]

@@ -13,7 +13,8 @@ import torch
 from jax.extend import source_info_util
 
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.symbolic import refusals, tensors
+from meshcut.frontend.torch.symbolic import callers, refusals, tensors
+from meshcut.frontend.torch.symbolic.conditionals import enclosing
 
 Condition = frozenset[tuple[Any, ...]]
 """It holds if any of its terms does. A term has a condition, a choice's node, and which operand must win there."""
@@ -30,6 +31,11 @@ class Extremes:
 
     def __init__(self, optimizers: Sequence[torch.optim.Optimizer]) -> None:
         self._optimizers, self._tests = optimizers, dict[Any, torch.Tensor]()
+        self._running: dict[Any, Condition] = {}
+        """The nodes of the present backward pass. A reentrant checkpoint adds those of a pass of its own."""
+        self._certain = {_ALWAYS}
+        self._lacking: dict[torch.Tensor, list[Condition]] = {}
+        """The leaves that may have had no gradient before that pass, with the conditions under which it gives one."""
 
     def chosen(self, holds: torch.Tensor, one: Any, other: Any) -> torch.Tensor:
         """Returns `one if holds else other`."""
@@ -40,44 +46,53 @@ class Extremes:
 
     def backward(self, run: Callable[..., Any], outputs: Any, *args: Any, **kwargs: Any) -> Any:
         """Stands in for `run`, which is autograd's engine."""
-        conditions = self._conditions(outputs) if self._tests else {}
-        if all(each is _ALWAYS for each in conditions.values()):
-            self._unsure_gradients(conditions)
+        if not self._tests:
             return run(outputs, *args, **kwargs)
-        inputs = [] if kwargs["accumulate_grad"] else list(map(_node_of, args[3]))
+        outer = self._running.get(private.backward_node())
+        conditions, inputs = self._conditions(outputs, outer or _ALWAYS), set(map(_node_of, args[3] or ()))
         ends = {node for node in conditions if not any(_following(node))}
-        reaches_any = _either(conditions[node] for node in ends)
-        unsure = {node: each for node, each in conditions.items() if each not in (_ALWAYS, reaches_any)}
-        if any(private.is_checkpoint(node) or _has_hooks(node) for node in unsure):  # These would not wait for the end.
-            raise _MAY_BE_NONE.at(source_info_util.current().traceback)
-        lacking, value_of = (
-            [] if inputs else self._unsure_gradients(conditions),
-            cache(lambda x: self._value(x, value_of)),
-        )
-        if reaches_any != _ALWAYS and not all(self._takes_zeros_for_none(getattr(x, "variable", None)) for x in ends):
-            private.assert_in_step(
-                value_of(reaches_any), "after `max` or `min` the loss needs no gradient, so use clamp"
-            )
-        handles = []
+        value_of = cache(lambda x: self._value(x, value_of))
+        if not outer:  # If no end is reached, eager PyTorch raises an error.
+            reaches_any = _either(conditions[node] for node in ends)
+            self._running, self._certain, self._lacking = {}, {_ALWAYS, reaches_any}, {}
+            if reaches_any != _ALWAYS and not all(self._is_indifferent(getattr(x, "variable", None)) for x in ends):
+                private.assert_in_step(value_of(reaches_any), "after `max` or `min` the loss needs no gradient")
+        self._running |= conditions
+        unsure, handles = {node: each for node, each in conditions.items() if each not in self._certain}, []
+        for node in conditions if kwargs["accumulate_grad"] else ():
+            if hasattr(node, "variable") and (node in inputs or not inputs):
+                self._note_leaf(node.variable, conditions[node])
         for node, condition in unsure.items():
-            leaves = [
-                x is not None and (x in ends or x in inputs or conditions[x] != condition) for x in _following(node)
-            ]
+            leaves = [x and (x in ends or x in inputs or conditions[x] != condition) for x in _following(node)]
             handles += [node.register_hook(partial(self._gated, value_of(condition), leaves))] if any(leaves) else []
         try:
             results = run(outputs, *args, **kwargs)
         finally:
             for handle in handles:
                 handle.remove()
-        gradients = [each for node, each in zip(inputs, results or (), strict=True) if node in unsure]
-        gradients += [x.variable.grad for x in lacking if x in unsure and not self._takes_zeros_for_none(x.variable)]
-        for each in filter(torch.is_tensor, gradients):
-            tensors.forbid(each.untyped_storage(), _MAY_BE_NONE)
+        for given, result in zip(args[3] or (), results or (), strict=False):
+            if result is not None and _node_of(given) in unsure:
+                tensors.forbid(result.untyped_storage(), _MAY_BE_NONE)
+        for leaf, each in () if outer else self._lacking.items():
+            if leaf.grad is not None and _either(each) not in self._certain:
+                vars(leaf.grad.untyped_storage())["unsure"] = True
+                if not self._is_indifferent(leaf):
+                    tensors.forbid(leaf.grad.untyped_storage(), _MAY_BE_NONE)
         return results
 
-    def _conditions(self, outputs: Iterable[Any]) -> dict[Any, Condition]:
+    def _note_leaf(self, leaf: torch.Tensor, condition: Condition) -> None:
+        """Lets the pass add to a gradient that may be None. That makes it certain, unless the pass is in a branch."""
+        if condition not in self._certain and any(getattr(leaf, name) for name in private.TENSOR_HOOKS):
+            raise _MAY_BE_NONE.at(source_info_util.current().traceback)
+        notes = {} if leaf.grad is None else vars(leaf.grad.untyped_storage())
+        if was_unsure := not enclosing.get() and notes.pop("unsure", False):
+            notes.pop("refusal", None)
+        if was_unsure or leaf.grad is None or leaf in self._lacking:
+            self._lacking.setdefault(leaf, []).append(condition)
+
+    def _conditions(self, outputs: Iterable[Any], first: Condition) -> dict[Any, Condition]:
         """Returns the condition of each node. A node is younger than all that follow it, but for the leaves."""
-        arriving = {_node_of(each): [_ALWAYS] for each in outputs}
+        arriving = {_node_of(each): [first] for each in outputs}
         nodes = list(arriving)
         for node in nodes:
             for each in filter(None, _following(node)):
@@ -92,15 +107,6 @@ class Extremes:
                     arriving[each].append(frozenset({(own, node, not at)}) if node in self._tests else own)
         return conditions
 
-    def _unsure_gradients(self, nodes: Iterable[Any]) -> list[Any]:
-        """Returns the nodes of the leaves that may have no gradient yet, and lets the pass add to theirs."""
-        found = []
-        for node in (each for each in nodes if hasattr(each, "variable")):
-            notes = {} if (gradient := node.variable.grad) is None else vars(gradient.untyped_storage())
-            if gradient is None or (notes.get("refusal") is _MAY_BE_NONE and notes.pop("refusal")):
-                found.append(node)
-        return found
-
     def _value(self, condition: Condition, value_of: Callable[[Condition], torch.Tensor]) -> torch.Tensor:
         terms = []
         for outer, node, is_first in sorted(condition, key=lambda term: (private.node_number(term[1]), term[2])):
@@ -108,24 +114,26 @@ class Extremes:
             terms.append(own if outer == _ALWAYS else value_of(outer) & own)
         return reduce(torch.logical_or, terms)
 
-    def _gated(self, holds: torch.Tensor, leaves: list[bool], gradients: Any, _: Any) -> tuple[Any, ...]:
+    def _gated(self, holds: torch.Tensor, leaves: list[Any], gradients: Any, _: Any) -> tuple[Any, ...]:
         pairs = zip(gradients, leaves, strict=True)
         return tuple(self.chosen(holds, x, 0) if is_leaving and x is not None else x for x, is_leaving in pairs)
 
-    def _takes_zeros_for_none(self, leaf: Any) -> bool:
-        """Only SGD does, with neither momentum nor decay."""
+    def _is_indifferent(self, leaf: Any) -> bool:
+        """Tells whether a leaf's optimizer takes zeros for None. Only SGD does, with neither momentum nor decay."""
         groups = [(x, group) for x in self._optimizers for group in x.param_groups if leaf in set(group["params"])]
         settings = [group.get(name) for _, group in groups for name in ("momentum", "weight_decay")]
         is_sgd = {type(optimizer) for optimizer, _ in groups} == {torch.optim.SGD}
         return is_sgd and all(type(each) in (int, float) and not each for each in settings)
 
 
+def require_certain(gradient: torch.Tensor) -> None:
+    """Refuses to show the user's code a gradient that may be None, since that code may only test for that."""
+    if "unsure" in vars(gradient.untyped_storage()) and callers.is_called_by_model():
+        raise _MAY_BE_NONE.at(source_info_util.current().traceback)
+
+
 def _node_of(output: Any) -> Any:
     return (torch.autograd.graph.get_gradient_edge(output) if torch.is_tensor(output) else output).node
-
-
-def _has_hooks(node: Any) -> bool:
-    return hasattr(node, "variable") and any(getattr(node.variable, name) for name in private.TENSOR_HOOKS)
 
 
 def _following(node: Any) -> list[Any]:

@@ -39,6 +39,11 @@ class Number:
         self.tensor = tensor if is_own else tensor.detach().reshape(()).to(_DTYPES[self.kind], copy=True)
         self.stands_for, identity.stand_ins[id(self)] = self.kind, self
 
+    def like(self, *sources: Any) -> "Number":
+        """Returns this new number, as NumPy's if any that it comes from is."""
+        self.is_numpys = any(isinstance(x, np.generic) or (isinstance(x, Number) and x.is_numpys) for x in sources)
+        return self
+
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         """Lets a number past PyTorch's parser of arguments, and so on to functions.py."""
@@ -111,9 +116,7 @@ class Number:
 
 
 def _of_numpy(tensor: torch.Tensor, is_own: bool = True) -> Number:
-    number = Number(tensor, is_own)
-    number.is_numpys = True
-    return number
+    return Number(tensor, is_own).like(np.False_)
 
 
 def _kind_of_power(exponent: Any) -> type:
@@ -129,8 +132,7 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
     function = getattr(operator, f"__{name}__")
 
     def method(*operands: Any) -> Any:
-        is_numpys = any(isinstance(x, np.generic) or (isinstance(x, Number) and x.is_numpys) for x in operands)
-        operands = tuple(each.item() if isinstance(each, np.generic) else each for each in operands)
+        given, operands = operands, tuple(each.item() if isinstance(each, np.generic) else each for each in operands)
         if not all(isinstance(each, (Number, *_DTYPES)) for each in operands):
             return NotImplemented
         kinds = [each.kind if isinstance(each, Number) else type(each) for each in operands]
@@ -144,10 +146,9 @@ def _arithmetic(name: str, is_reflected: bool = False) -> Callable[..., Any]:
             is_small = function(*(each.double() for each in tensors)).abs() < 2.0**63
             private.assert_in_step(is_small, "a Python integer needs more than 64 bits")
         is_division = name in ("truediv", "floordiv", "mod") and isinstance(operands[not is_reflected], Number)
-        if is_division and not is_numpys and callers.is_called_by_model():
+        result = Number(function(*tensors), is_own=True).like(*given)
+        if is_division and not result.is_numpys and callers.is_called_by_model():
             private.assert_in_step(tensors[1] != 0, NOT_CAUGHT.format("ZeroDivisionError"))
-        result = Number(function(*tensors), is_own=True)
-        result.is_numpys = is_numpys
         result.seems_negative = name == "neg" or (name == "mul" and any(type(x) is int and x < 0 for x in operands))
         return result
 

@@ -1,7 +1,7 @@
 """Defines the tensors that traced code sees. They are on the CPU but hold no data, and each storage has a `Value`."""
 
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -17,7 +17,8 @@ from meshcut.frontend.torch.symbolic.refusals import Crossing, Untraceable, line
 from meshcut.frontend.torch.symbolic.values import Value, next_serial
 from meshcut.frontend.torch.symbolic.views import Geometry
 
-_MARKS = ("refusal", "twins")
+_INHERITED = ("unsure", "may_be_number")
+_MARKS = ("refusal", "twins", "unsure")
 
 
 class TracedTensor(torch.Tensor):
@@ -143,6 +144,16 @@ def entangle(one: torch.Tensor, other: torch.Tensor, refusal: Untraceable) -> No
                 vars(storage).setdefault("twins", weakref.WeakKeyDictionary())[twin] = refusal
 
 
+def note_chosen(result: torch.Tensor, options: Sequence[Any], refusal: Untraceable) -> None:
+    """Notes that a tensor is one of some `options` in eager PyTorch, and so may even be a number."""
+    for each in options:
+        if isinstance(each, TracedTensor):
+            entangle(result, each, refusal)
+            vars(result.untyped_storage()).update({x: True for x in vars(each.untyped_storage()) if x in _INHERITED})
+        elif not isinstance(each, torch.Tensor):
+            vars(result.untyped_storage())["may_be_number"] = True
+
+
 def twins_of(tensor: torch.Tensor) -> dict[torch.UntypedStorage, Untraceable]:
     """Returns the storages that are entangled with a tensor's."""
     return dict(vars(tensor.untyped_storage()).get("twins", ()))
@@ -155,7 +166,7 @@ def note_written(tensor: torch.Tensor) -> None:
 
 
 def marks_of(storage: torch.UntypedStorage) -> dict[str, Any]:
-    """Returns what `forbid` and `entangle` have noted of a storage."""
+    """Returns what `forbid`, `entangle` and extremes.py have noted of a storage."""
     return {name: x.copy() if name == "twins" else x for name, x in vars(storage).items() if name in _MARKS}
 
 

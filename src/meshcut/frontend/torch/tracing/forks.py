@@ -37,6 +37,7 @@ from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.symbolic.values import Value
 from meshcut.frontend.torch.symbolic.views import Geometry
 from meshcut.frontend.torch.tracing.loss_scaling import starts_at_zero
+from meshcut.frontend.torch.tracing.random_draws import place_of
 from meshcut.frontend.torch.tracing.replay import Replay
 from meshcut.frontend.torch.tracing.session import LEAST_DATASET, NOTICED, Session, generators, storage_id
 from meshcut.support.contexts import setting
@@ -142,7 +143,6 @@ class Fork:
         self._variables = of_frame(frame).read()
         self._snapshot = (operands is not None and self._of_operands(operands)) or self._of_everything()
         self._states, self._generators = TensorStates(self._snapshot), self._snapshot.instances(torch.Generator)
-        self._seeds = self._present_seeds()
         self._begin(holds)
 
     def _of_operands(self, operands: tuple[str, ...]) -> Snapshot | None:
@@ -165,8 +165,8 @@ class Fork:
         roots |= generators() | SETTINGS | {"variables": [self._variables, *others]}
         return Snapshot(roots, most_items=LEAST_DATASET if self._replay.memo else math.inf)
 
-    def _present_seeds(self) -> list[int]:
-        return [each.initial_seed() for each in (torch.default_generator, *self._generators)]
+    def _places(self) -> list[tuple[int, int]]:
+        return list(map(place_of, (torch.default_generator, *self._generators)))
 
     def _begin(self, is_taken: torch.Tensor) -> None:
         def make_handle(handle: RemovableHandle, *args: Any, **kwargs: Any) -> None:
@@ -175,6 +175,7 @@ class Fork:
 
         plain, handles = RemovableHandle.__init__, list[RemovableHandle]()
         self.running, self._writes, self._handles = contextlib.ExitStack(), _Writes(), handles
+        self._starts = [(each, self._replay.random.has_drawn_at(each)) for each in self._places()]
         _watch_effects()
         for context in (
             setting(enclosing, (*enclosing.get(), is_taken)),
@@ -188,8 +189,11 @@ class Fork:
     def _undone(self) -> _Left:
         """Ends a branch, and undoes it. A generator goes on from where it is, so that no draw comes twice."""
         self.running.close()
-        if self._present_seeds() != self._seeds or self._states.has_other_forms():
-            raise Differs("one of them sets a seed, reshapes a tensor in place, or changes which tensors are trained.")
+        for (old, was_rewound), new in zip(self._starts, self._places(), strict=True):
+            if new != old and (new[0] != old[0] or was_rewound or self._replay.random.has_drawn_at(new)):
+                raise Differs("one of them sets a seed, or decides whether a later draw repeats an earlier one.")
+        if self._states.has_other_forms():
+            raise Differs("one of them reshapes a tensor in place, or changes which tensors are trained.")
         moves = {id(tensor): (tensor, data) for tensor, data in self._states.undo_moves()}
         left = _Left(of_frame(self._frame).read(), {}, self._writes.undone(), moves, self._writes.forbidden)
         with private.without_function_modes():
@@ -272,7 +276,7 @@ class Fork:
 
     def _joined(self, name: str, one: Any, other: Any) -> Any:
         if isinstance(one, _SCALARS) and isinstance(other, _SCALARS):
-            return Number(torch.where(self._holds, _tensor_of(one), _tensor_of(other)))
+            return Number(torch.where(self._holds, _tensor_of(one), _tensor_of(other))).like(one, other)
         if all(isinstance(each, (torch.Tensor, *_SCALARS)) for each in (one, other)):
             return self._selected_tensor(name, one, other)
         is_new = not (self._snapshot.has(one) or self._snapshot.has(other))
@@ -296,10 +300,9 @@ class Fork:
         is_mixed = len(given) == 1 and (like.ndim or not like.is_floating_point())
         if is_mixed or (like.shape, like.dtype) != (given[-1].shape, given[-1].dtype):
             raise Differs(f"they leave `{name}` with different shapes or dtypes.")
-        one, other = (x if isinstance(x, torch.Tensor) else _tensor_of(x).to(like.dtype) for x in (one, other))
-        result = torch.where(self._holds, one, other)
-        for each in given:
-            tensors.entangle(result, each, refusals.selected_and_written())
+        first, second = (x if isinstance(x, torch.Tensor) else _tensor_of(x).to(like.dtype) for x in (one, other))
+        result = torch.where(self._holds, first, second)
+        tensors.note_chosen(result, (one, other), refusals.selected_and_written())
         return result
 
 

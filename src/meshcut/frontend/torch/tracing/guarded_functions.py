@@ -14,8 +14,10 @@ from torch.overrides import handle_torch_function
 
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.symbolic import refusals
+from meshcut.frontend.torch.symbolic.callers import is_called_by_operator
 from meshcut.frontend.torch.symbolic.dtypes import tensor_of
-from meshcut.frontend.torch.symbolic.tensors import TracedTensor
+from meshcut.frontend.torch.symbolic.extremes import require_certain
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor, forbid, note_written
 from meshcut.frontend.torch.tracing.devices import OnCpu
 from meshcut.frontend.torch.tracing.functions import Functions
 from meshcut.project.own_code import is_users_file
@@ -23,6 +25,7 @@ from meshcut.project.own_code import is_users_file
 _QUESTIONS = {getattr(torch.Tensor, name).__get__ for name in "shape dtype ndim grad is_sparse requires_grad".split()}  # noqa: SIM905
 _QUESTIONS |= {torch.Tensor.size, torch.Tensor.dim, torch.Tensor.numel, torch.is_complex, torch.is_floating_point}
 """These are over half of a step's calls, and no mode has anything to add to their answers."""
+_AUGMENTED = {"add_", "sub_", "mul_", "div_", "pow_"}
 
 
 class Unpatched(OnCpu):
@@ -33,7 +36,10 @@ class Unpatched(OnCpu):
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if function in _QUESTIONS:
-            return function(*args, **kwargs or {})
+            answer = function(*args, **kwargs or {})
+            if type(answer) is TracedTensor:
+                require_certain(answer)
+            return answer
         if type(function) is FunctionType and is_users_file(function.__code__.co_filename):
             frame = sys._getframe(1)
             if frame.f_code is handle_torch_function.__code__ and not is_users_file(
@@ -58,6 +64,13 @@ class GuardedFunctions(Unpatched, Functions):
         sets_data = name == "__set__" and function == torch.Tensor.data.__set__  # type: ignore[attr-defined]
         if sets_data and isinstance(args[1], TracedTensor) and not isinstance(args[0], TracedTensor) and args[0].is_cpu:
             args = args[0], self._as_real(*args)
+        if name in _AUGMENTED and "may_be_number" in vars(args[0].untyped_storage()) and is_called_by_operator():
+            with self:  # A number stays as it is, so no other variable can tell what it holds now.
+                result = function(args[0].clone(), *args[1:], **kwargs)
+            vars(result.untyped_storage())["may_be_number"] = True
+            note_written(args[0])
+            forbid(args[0].untyped_storage(), refusals.selected_and_written())
+            return result
         return super().call(function, name, args, kwargs)
 
     def _as_real(self, old: torch.Tensor, new: torch.Tensor) -> torch.Tensor:

@@ -42,6 +42,12 @@ def _advance(generator: torch.Generator) -> int:
         return int(torch.randint(1 << 62, (), generator=generator, device="cpu"))
 
 
+def place_of(generator: torch.Generator) -> tuple[int, int]:
+    """Returns a generator's seed, and a number for the place where it stands."""
+    with private.without_function_modes():
+        return generator.initial_seed(), _advance(generator.clone_state())
+
+
 class Draws:
     """The draws of one step, or of the making of a model."""
 
@@ -87,18 +93,17 @@ class Draws:
     @contextmanager
     def moving_on(self, generators: Iterable[torch.Generator], definition: list[str]) -> Iterator[None]:
         """Returns the context for a step, which is refused if the next would repeat its draws in eager PyTorch."""
-
-        def place_of(generator: torch.Generator) -> tuple[int, int]:
-            with private.without_function_modes():
-                return generator.initial_seed(), _advance(generator.clone_state())
-
         starts = {each: place_of(each) for each in (torch.default_generator, *generators)}
         yield
         moved = {old for each, old in starts.items() if (new := place_of(each))[0] == old[0] and new != old}
-        if any(place in self._owners.values() for _, place in {*starts.values()} - moved):
+        if any(map(self.has_drawn_at, {*starts.values()} - moved)):
             reason = "The step draws from a generator, and then rewinds it, seeds it or drops the copy that has drawn."
             remedy = "For the same numbers in each step, seed it before the draw. For new ones, let it go on."
             raise BadInput("\n".join([reason, *definition, remedy]))
+
+    def has_drawn_at(self, place: tuple[int, int]) -> bool:
+        """Tells whether a generator's next draw would repeat one of this step."""
+        return place[1] in self._owners.values()
 
     def repeats_make(self, result: Any) -> bool:
         """Takes the result of any operator, and tells whether it is a draw that eager PyTorch would share with `make`.
