@@ -71,8 +71,8 @@ class World:
 @pytest.mark.parametrize("seed", range(120))
 def test_a_history_equals_one_undisturbed_run(seed, tmp_path, monkeypatch):
     """A fork for each lane of each loader takes long. So some streams are read as those are that cannot be forked."""
-    monkeypatch.setattr(Stream, "home", looping.Home.FORK if seed % 4 == 0 else looping.Home.HERE)
-    monkeypatch.setattr(looping, "PATIENCE_S", seed % 8)
+    monkeypatch.setattr(Stream, "home", looping.Home.FORK if seed % 8 == 0 else looping.Home.HERE)
+    monkeypatch.setattr(looping, "PATIENCE_S", seed % 16)
     draws = random.Random(seed)
     world, run = World(draws, tmp_path), Run(seed % 3)
     stages = written = {0: world.draw_settings(draws)}

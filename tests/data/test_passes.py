@@ -139,7 +139,10 @@ def test_a_second_reading_that_ends_sooner_still_ends_the_run(tmp_path):
 
 @pytest.mark.parametrize("file", [1, 2])
 @pytest.mark.parametrize("is_away_first", [False, True])
-def test_a_pass_that_lacks_a_file_at_each_reading_is_found_by_the_length_of_another(tmp_path, file, is_away_first):
+def test_a_pass_that_lacks_a_file_at_each_reading_is_found_by_the_length_of_another(
+    tmp_path, file, is_away_first, monkeypatch
+):
+    monkeypatch.setattr(looping, "PATIENCE_S", math.inf)
     files = Files(tmp_path)
     reader, first = reader_of(Stream(files)), 8 if is_away_first else 12
     if is_away_first:
@@ -148,7 +151,6 @@ def test_a_pass_that_lacks_a_file_at_each_reading_is_found_by_the_length_of_anot
     files.files[file].touch() if is_away_first else files.files[file].unlink()
     with pytest.raises(DataFault, match="were away"):
         steps_of(reader, range(first + 1, 21))
-        looping.settle()
 
 
 def test_passes_may_differ_in_their_lengths():

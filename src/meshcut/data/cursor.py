@@ -22,6 +22,10 @@ PLACE_BYTES, PLACES_A_SOURCE = 64, 2
 _BOOKMARK_BYTES = 20
 
 
+DISPROVED = "is read from its start, it does not give the records that the run has had"
+"""These words mark the failure of a skip's proof, on its way to the log."""
+
+
 class Bookmark(msgspec.Struct, frozen=True, array_like=True):
     """A stream's own state after some records of a pass. It counts only if it leads to the place that holds it."""
 
@@ -118,6 +122,8 @@ class Reached(msgspec.Struct, frozen=True, omit_defaults=True):
 
     sources: dict[str, Standing] = {}
     called: tuple[Called, ...] = ()
+    is_unproven: bool = False
+    """Whether a loop has skipped to its place, and the replay that proves that has yet to catch up."""
 
 
 class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -176,6 +182,8 @@ class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
     """The cursor before the first batch of the commit's chain of hashes."""
     undone: dict[str, Standing] = {}
     """Where the sources of the last batch stood before it."""
+    is_unproven: bool = False
+    """The `Reached.is_unproven` of any machine, for the last batch."""
 
     @staticmethod
     def beginning(step: int, cursor: Cursor) -> "Cursors":
@@ -195,17 +203,18 @@ class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def after(self, step: int, reports: Iterable[Reached]) -> "Cursors":
         """Returns the cursors after a step."""
+        reports = list(reports)
         before, now = self.now.sources, self.now.after(reports)
         moved = (name for name, standing in now.sources.items() if standing is not before.get(name))
         undone = {name: before.get(name) or replace(now.sources[name], places={}) for name in moved}
-        return Cursors(step, now, self.first, undone)
+        return Cursors(step, now, self.first, undone, any(each.is_unproven for each in reports))
 
     def packed(self) -> bytes:
         """Returns what a commit holds. The streams' own states get the room that is left, most of it for `now`."""
         places = sum(len(standing.places) + PLACES_A_SOURCE for standing in self.now.sources.values())
         eighth = max(MOST_PACKED_BYTES - PLACE_BYTES * (places + len(self.now.called)), 0) // 8
         undone = Cursor(sources=self.undone).within(eighth).sources
-        kept = Cursors(self.step, self.now.within(6 * eighth), self.first.within(eighth), undone)
+        kept = Cursors(self.step, self.now.within(6 * eighth), self.first.within(eighth), undone, self.is_unproven)
         return zlib.compress(msgspec.msgpack.encode(kept), 1)
 
     @staticmethod

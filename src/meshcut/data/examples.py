@@ -23,8 +23,8 @@ _FIRST_EXAMPLES, _SPACED_EXAMPLES, _FURTHEST_EXAMPLE = 8, 16, 1 << 20
 class Examples(Indexed):
     """A dataset with `len` and indexing, such as a list or a Grain MapDataset, which is repeated for ever.
 
-    An example is a pytree of arrays or numbers. With a batch size this is a `batch` function, whose batches are the
-    same tree with one more dimension. Without one it is a source for a `Feed`.
+    An example is a pytree of arrays or numbers, in which a list of numbers is an array. With a batch size this is a
+    `batch` function, whose batches are the same tree with one more dimension. Without one it is a source for a `Feed`.
 
     `shuffle` gives each pass a new order, which follows the run's seed. `same_everywhere` is as for `Rows`; a list or
     an array is compared whole, and so does not need it. If a Feed packs its examples, they are dealt out to `lanes`.
@@ -75,7 +75,7 @@ class Examples(Indexed):
         return example
 
     def assemble(self, records: Records) -> Any:
-        return stacked(records, opens_lists=self.batch_size is not None)
+        return stacked(records, keeps_containers=self.batch_size is not None)
 
     def hash_corpus(self) -> int:
         return hash_dataset(self._dataset)

@@ -25,9 +25,10 @@ from typing import Any, Protocol
 import msgspec
 
 from meshcut.data import states
-from meshcut.data.cursor import Bookmark
+from meshcut.data.cursor import DISPROVED, Bookmark
 from meshcut.data.forks import POLL_S, Died, NeedsThisProcess
 from meshcut.data.items import END, Aim, Anchor, Given, Looper, Position, Start, given_by
+from meshcut.data.placing import calling_block
 from meshcut.data.runs import Run
 from meshcut.errors import DataFault
 
@@ -120,6 +121,7 @@ class Looping:
         confirms_ends: bool = True,
     ) -> None:
         self._source, self._track = source, track
+        self._reading = block.reading if (block := calling_block()) else ""
         self._may_skip = may_skip = (may_skip and track.may_skip) or source.home is not Home.FORK
         self._confirms_ends = confirms_ends and source.may_end_early
         saved = msgspec.msgpack.decode(zlib.decompress(bookmark.state), type=_Saved) if bookmark else _Saved()
@@ -274,7 +276,8 @@ class Looping:
         self._prover = self._start(Position(), b"")
         assert self._prover.fork
         self._prover.fork.set_niceness(NICENESS)
-        _unproven.add(self)
+        if self._reading:
+            _unproven.add(self)
 
     def _drop_prover(self) -> None:
         self._prover = None
@@ -315,8 +318,8 @@ class Looping:
                 continue
             if not after.agrees_with(self.at):
                 raise Disproved(
-                    f'when "{self._track.name}" is read from its start, it does not give the records that the run has '
-                    "had. Its files have changed or were away, or it remembers something that a skip to its place loses"
+                    f'when "{self._track.name}" {DISPROVED}. Its files have changed or were away, or it remembers '
+                    "something that a skip to its place loses, and the run will then skip no more"
                 )
             assert prover.fork
             prover.fork.set_niceness(0)
@@ -329,15 +332,9 @@ class Looping:
         self._reopen(self._starts[::-1], then_replays=True)
 
 
-def settle() -> None:
-    """Waits until all that this process's loops have given is proved."""
-    for each in list(_unproven):
-        each.settle()
-
-
-def is_settled() -> bool:
-    """Returns whether all that this process's loops have given is proved."""
-    return not _unproven
+def unproven_of(reading: str) -> list[Looping]:
+    """Returns the loops of the reading with this key whose provers have yet to catch up."""
+    return [each for each in list(_unproven) if each._reading == reading]
 
 
 def _giving(

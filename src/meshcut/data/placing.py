@@ -39,6 +39,8 @@ class Making:
     """The `Track.on_progress` of any stream that is read."""
     reading: str = ""
     """The `Reading.key`."""
+    settles: bool = False
+    """Whether it is the last, which waits until any skip to a place is proved."""
     elsewhere: list[Reached] = field(default_factory=list)
     """What another process has reached, if that makes the batch."""
     stage: int = 0

@@ -70,15 +70,16 @@ class Reading:
 
     def settle(self) -> None:
         """Waits until any skip that has led to its batches is proved. It raises if one was wrong."""
-        looping.settle()
+        for each in looping.unproven_of(self.key):
+            each.settle()
 
     def can_make(self, number: int) -> bool:
         """Returns whether a batch does not lie before the cursor."""
         return number >= self.cursor.last_read
 
     @contextlib.contextmanager
-    def batch(self, number: int) -> Iterator["Made"]:
-        """Runs a block in which the job's `batch(number)` is the run's."""
+    def batch(self, number: int, settles: bool = False) -> Iterator["Made"]:
+        """Runs a block in which the job's `batch(number)` is the run's. If it `settles`, it ends only after that."""
         draws: list[Draw] = []
 
         def make() -> Any:
@@ -91,9 +92,11 @@ class Reading:
             draws.append(Draw(self._reader, number))
             return self._feed.batch_of(draws[-1], self.cursor.seed)
 
-        block = Making(number, self.cursor, self._feed, make, self._on_progress, self.key)
+        block = Making(number, self.cursor, self._feed, make, self._on_progress, self.key, settles)
         with making(block):
             yield Made(block, draws, self._fingerprint)
+            if settles:
+                self.settle()
 
     def _require_same_records(self, feed: Feed, name: str) -> None:
         standing = self.cursor.sources.get(name)
@@ -116,7 +119,8 @@ class Made:
         """Returns the places that the rows which have been loaded have come to."""
         drawn = (Reached(draw.reached(self._fingerprint)) for draw in self._draws)
         both = Cursor().after([*drawn, *self.block.elsewhere])
-        return Reached(both.sources, furthest([*both.called, *self.block.called]))
+        is_unproven = bool(looping.unproven_of(self.block.reading)) or any(x.is_unproven for x in self.block.elsewhere)
+        return Reached(both.sources, furthest([*both.called, *self.block.called]), is_unproven)
 
 
 class Readings:

@@ -11,6 +11,7 @@ import numpy as np
 from meshcut.errors import DataFault
 from meshcut.support.plain_numbers import as_annotated
 
+CANNOT_HOLD = "Row {number} has {found} values that {dtype} cannot hold. Give all examples one dtype."
 surroundings: ContextVar[Callable[[], AbstractContextManager[object]]] = ContextVar("surroundings", default=nullcontext)
 """Opens the block in which a leaf that is made now will load its rows. They may call the sources of its stage."""
 
@@ -60,9 +61,7 @@ class Rows:
                 raise DataFault(f"Row {number} has the shape {row.shape}, not {self.shape[1:]}. Pad examples alike.")
             rows[place] = row
             if self.dtype.kind in "biu" and row.dtype != self.dtype and (rows[place] != row).any():
-                raise DataFault(
-                    f"Row {number} has {row.dtype} values that {self.dtype} cannot hold. Give all examples one dtype."
-                )
+                raise DataFault(CANNOT_HOLD.format(number=number, found=row.dtype, dtype=self.dtype))
         return rows
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:

@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Callable, Mapping, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,6 +11,7 @@ import numpy as np
 
 from meshcut.data.nests import in_order_of
 from meshcut.data.records import is_list_of_numbers
+from meshcut.data.rows import CANNOT_HOLD
 from meshcut.data.rows import Rows as Rows
 from meshcut.errors import DataFault
 
@@ -49,20 +51,33 @@ class Column(Rows):
         self._rows = rows
 
     def _load(self, numbers: range) -> np.ndarray:
-        return self._stack(numbers, self._rows(numbers))
+        given = self._rows(numbers)
+        rows = self._stack(numbers, given)
+        for number, row, cast in zip(numbers, given, rows, strict=True) if self.dtype.kind not in "biu" else ():
+            if (own := np.asarray(row)).dtype != self.dtype:
+                own = own.astype(jax.dtypes.canonicalize_dtype(own.dtype))  # As it would be by itself.
+                if ((own != cast) & (own == own)).any():
+                    raise DataFault(CANNOT_HOLD.format(number=number, found=own.dtype, dtype=self.dtype))
+        return rows
 
 
-def stacked(records: Records, opens_lists: bool = False) -> Any:
+exact_columns: ContextVar[Callable[[Any, Callable[..., Column]], Rows | None] | None] = ContextVar(
+    "exact", default=None
+)
+"""A front end's way to make the column of a leaf that NumPy would narrow. It is given what makes any `Column`."""
+
+
+def stacked(records: Records, keeps_containers: bool = False) -> Any:
     """Returns a batch with the tree of a record, whose leaves have one more dimension.
 
-    A list of numbers, which is how tokenizers return ids, is one array unless `opens_lists` makes it a part of the
-    tree.
+    A list of numbers, which is how tokenizers return ids, is one array. Any mapping becomes a dict, unless the batch
+    `keeps_containers`, which are then those of JAX.
     """
-    plain = (lambda record: record) if opens_lists else _with_arrays
+    plain = _with_tables if keeps_containers else _with_arrays
     tree: Any
     like = plain(records.like)
     paths, tree = jax.tree.flatten_with_path(like)
-    leaves: dict[int, list[Any]] = {}
+    leaves, is_same = dict[int, list[Any]](), records.same_everywhere
 
     def column(index: int, numbers: range) -> list[Any]:
         missing = [row for row in numbers if row not in leaves]
@@ -73,9 +88,14 @@ def stacked(records: Records, opens_lists: bool = False) -> Any:
                 raise DataFault(f"Row {row} has other fields than the first example. {error}") from None
         return [leaves[row][index] for row in numbers]
 
-    def lazy(index: int, path: Any, leaf: Any) -> Column:
+    def lazy(index: int, path: Any, leaf: Any) -> Rows:
+        def converted(shape: Sequence[int], dtype: Any, convert: Callable[[Any], Any]) -> Column:
+            return Column((len(records), *shape), dtype, lambda x: [*map(convert, column(index, x))], is_same)
+
+        if (of_front_end := exact_columns.get()) and (exact := of_front_end(leaf, converted)):
+            return exact
         row = np.asarray(leaf)
-        if row.dtype.kind in "OSU" and not opens_lists:
+        if row.dtype.kind in "OSU" and not keeps_containers:
             raise DataFault(
                 f'The field "{jax.tree_util.keystr(path, simple=True, separator="/")}" of an example is a '
                 f"{type(leaf).__name__}, which cannot be a row of an array. Leave it out, or give the Feed a `collate`."
@@ -84,7 +104,13 @@ def stacked(records: Records, opens_lists: bool = False) -> Any:
         return Column((len(records), *row.shape), row.dtype, rows, records.same_everywhere)
 
     batch = tree.unflatten([lazy(index, path, leaf) for index, (path, leaf) in enumerate(paths)])
-    return batch if opens_lists else in_order_of(like, batch)
+    return batch if keeps_containers else in_order_of(like, batch)
+
+
+def _with_tables(record: Any) -> Any:
+    if isinstance(record, np.ndarray | np.generic):
+        return record
+    return jax.tree.map(lambda leaf: np.asarray(leaf) if type(leaf) is list else leaf, record, is_leaf=_is_table)
 
 
 def _with_arrays(record: Any) -> Any:

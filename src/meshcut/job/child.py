@@ -180,7 +180,7 @@ def _spawn(descriptor: int, surroundings: Surroundings) -> "subprocess.Popen[byt
         [sys.executable, "-P", "-c", f"import {__name__} as child; child.serve({descriptor})"],
         pass_fds=[descriptor],
         cwd=surroundings.directory,
-        env={"OPENBLAS_NUM_THREADS": "1"} | surroundings.environment | {"JAX_PLATFORMS": "cpu"},
+        env={"OPENBLAS_NUM_THREADS": "1", "PYTHONHASHSEED": "0"} | surroundings.environment | {"JAX_PLATFORMS": "cpu"},
     )
 
 

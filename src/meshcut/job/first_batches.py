@@ -19,9 +19,9 @@ _BATCHES, _ROWS, _ENOUGH_S = 8, 16, 3.0
 
 
 def require_steady_leaves(job: Any, steps: int) -> None:
-    """Raises DataFault if one of the first batches of a library's dataset, or of a collator, has other leaves."""
+    """Raises DataFault if one of the first batches of a dataset, a collator or a mixture has other leaves."""
     feed = feed_of(job.batch)
-    if not (feed and feed.may_be_ragged):
+    if not (feed and (feed.may_be_ragged or len(feed.stages[0].sources) > 1)):
         return
     first, began = _types_in(job, 0), time.monotonic()
     for number in range(1, min(_BATCHES, steps, *job.shape_changes)):

@@ -15,8 +15,9 @@ from meshcut.data.corpus import is_from_grain
 from meshcut.data.cursor import Called, Cursor, furthest
 from meshcut.data.feed import Feed
 from meshcut.data.old_places import OldPlaces
+from meshcut.data.reader import was_taken_apart
 from meshcut.data.reading import Reading, feed_of, unwrapped
-from meshcut.data.resuming import Resumption
+from meshcut.data.resuming import IN_DOUBT, Resumption
 from meshcut.data.sources import Indexed, Source, recording_sources
 from meshcut.errors import BadInput
 from meshcut.job import hashing
@@ -67,6 +68,22 @@ class GoingOn:
         if self._feed:
             self._reading(lambda: self._resumption.require_unchanged(cursor, self._resumption.next_sources, False))
 
+    def require_own_loops(self, cursor: Cursor, change: str) -> None:
+        """Refuses a run whose batches differ, if release 0.3.0 has made them of a loader's parts."""
+        if names := self._taken_apart(cursor):
+            raise BadInput(
+                f"The data is not what the run was trained on: {change.rstrip('.')}.\nAn earlier release took a "
+                "DataLoader or a Grain pipeline apart, and its own loop may give other batches. To go on from the "
+                f"run's place, add {' '.join(f'--place {name}=keep' for name in names)}."
+            )
+
+    def _taken_apart(self, cursor: Cursor) -> list[str]:
+        def find() -> list[str]:
+            known = {name: x for name, x in self._resumption.next_sources.items() if name in cursor.sources}
+            return [name for name, source in known.items() if was_taken_apart(cursor.sources[name].form, source)]
+
+        return self._reading(find) if self._feed and cursor.sources else []
+
     def as_before(self, cursor: Cursor) -> Cursor:
         """Returns the cursor for a job whose earlier batches are to be the run's."""
         if self._feed:
@@ -82,6 +99,9 @@ class GoingOn:
         if feed := self._feed:
             if (old or cursor.called) and self._step:
                 cursor = self._with_doubts(feed, cursor, old, is_as_before)
+            if (names := self._taken_apart(cursor)) and not self._answers.keys() >= set(names) and not is_as_before():
+                doubts = {name: replace(cursor.sources[name], fingerprint=IN_DOUBT) for name in names}
+                cursor = replace(cursor, sources=cursor.sources | doubts)
             skips = cursor.last_read < self._step and not self._answers and is_as_before()
             return self._reading(lambda: self._resumption.after_a_change(cursor, self._answers, skips))
         may_have_others = not cursor.called and bool(cursor.sources or (old and old.may_have_sources))

@@ -6,21 +6,23 @@ vouched for by the identity of the data: the fingerprint or the corpus of each s
 Unless the leaf says that they are the same everywhere, a second machine loads them too.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
 
 import jax
 import numpy as np
 import xxhash
 
-from meshcut.data import Rows, converting, resuming
+from meshcut.data import Examples, Feed, Rows, converting, resuming
 from meshcut.data.cursor import Cursor
+from meshcut.data.nests import leaves_in
 from meshcut.data.placing import for_shapes
 from meshcut.data.reading import Reading, feed_of
 from meshcut.data.sources import Source, Streamed, recording_sources
 from meshcut.ir.keys import to_stored
 from meshcut.job import named_leaves
-from meshcut.job.data_sample import DataSample, sample_of
+from meshcut.job.data_sample import DataSample, add_further, sample_of
 from meshcut.job.hashes import (
     ALL_CORPORA,
     CORPUS,
@@ -45,6 +47,7 @@ T = TypeVar("T")
 MOST_SEPARATE_ARRAYS = 16
 """Any further plain arrays of a batch share one hash, which keeps the messages to the coordinator small."""
 ROWS_AT_ONCE = 64
+MOST_SAMPLED_ROWS, MOST_SAMPLED_LANES, SAMPLED_EXAMPLES = 256, 4, 32
 
 
 def arrays_of(batch: Any) -> dict[str, Any]:
@@ -90,7 +93,41 @@ def hash_first_batch(job: Any, sample: DataSample | None = None) -> Parts:
                 hashes |= hash_loaded_rows("first_row", name, loaded, 0)
             if sample is not None:
                 sample[name] = sample_of(loaded)
+        if sample is not None and (feed := feed_of(job.batch)):
+            job.frontend.read_data(lambda: _sample_sources(feed, sample))
+            _sample_rows(feed, arrays, sample)
     return hashes
+
+
+def _sample_rows(feed: Feed, arrays: Mapping[str, Any], sample: DataSample) -> None:
+    """Takes the rows of a feed's first batch, as far as that opens only a few lanes."""
+    lanes = max(source.lanes for source in feed.stages[0].sources.values())
+    for name, array in arrays.items():
+        with _unless_unreadable():
+            if array.ndim:
+                count = min(array.shape[0] * min(MOST_SAMPLED_LANES, lanes) // lanes, MOST_SAMPLED_ROWS)
+                add_further(sample, name, "", [np.asarray(row) for row in array[:count]])
+
+
+def _sample_sources(feed: Feed, sample: DataSample) -> None:
+    """Takes some examples from all over each dataset that can be indexed, since the first batch has only its start."""
+    for name, source in feed.stages[0].sources.items():
+        with _unless_unreadable():
+            if isinstance(source, Examples):
+                count = source.examples_a_pass
+                records = source.records(range(0, count, -(-count // SAMPLED_EXAMPLES) or 1), 0)
+                for number, column in enumerate(zip(*map(leaves_in, records), strict=False)):
+                    if number < MOST_SEPARATE_ARRAYS:
+                        add_further(sample, name, str(number), [np.asarray(each) for each in column])
+
+
+@contextlib.contextmanager
+def _unless_unreadable() -> Iterator[None]:
+    """A machine need not have the files of another's rows, and a bad example is reported by its own batch."""
+    try:
+        yield
+    except Exception:
+        return
 
 
 def corpora_of(job: Any, sources: Iterable[Source]) -> set[int]:

@@ -59,14 +59,27 @@ class Totals:
             with np.errstate(invalid="ignore"):
                 if mark == _MEAN:
                     term = np.where(weight == 0, 0.0, term) * weight
-                    self._weights[name] = self._weights.get(name, 0) + weight
-                self._totals[name] = _COMBINE[mark](self._totals[name], term) if name in self._totals else term
+                    _combine(self._weights, name, np.add, np.broadcast_to(weight, term.shape))
+                _combine(self._totals, name, _COMBINE[mark], term)
 
     def result(self) -> dict[str, np.ndarray]:
         """Returns the metrics of all the batches so far. A mean of nothing is NaN."""
         with np.errstate(invalid="ignore", divide="ignore"):
             means = {name: self._totals[name] / weight for name, weight in self._weights.items()}
         return {name: np.asarray(total) for name, total in (self._totals | means).items()}
+
+
+def _combine(totals: dict[str, np.ndarray], name: str, combine: np.ufunc, term: np.ndarray) -> None:
+    """If batches differ in a metric's shape, each element is combined over the batches that have it."""
+    total, term = totals.get(name), np.asarray(term)
+    if total is None or total.shape == term.shape or total.ndim != term.ndim:
+        totals[name] = term if total is None else np.asarray(combine(total, term))
+        return
+    common = tuple(map(slice, map(min, total.shape, term.shape)))
+    totals[name] = np.zeros(tuple(map(max, total.shape, term.shape)), np.result_type(total, term))
+    for each in (total, term):
+        totals[name][tuple(map(slice, each.shape))] = each
+    totals[name][common] = combine(total[common], term[common])
 
 
 def is_plain(leaf: str) -> bool:

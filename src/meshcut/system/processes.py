@@ -30,6 +30,9 @@ def boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
+_DEFAULTS = {"OMP_WAIT_POLICY": "PASSIVE", "PYTHONHASHSEED": "0"}
+
+
 def start_module(
     module: str, fds: Sequence[int], environment: Mapping[str, str] | None = None, in_own_session: bool = False
 ) -> subprocess.Popen[bytes]:
@@ -39,14 +42,14 @@ def start_module(
     signals and writes to standard output.
 
     Its idle OpenMP threads sleep, unless the user has asked otherwise. PyTorch's would spin on the workers' cores after
-    each copy of a batch (journal/untuned-models.md).
+    each copy of a batch (journal/untuned-models.md). Its sets have the order of the command's.
     """
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # Inherited, so the child is never exposed.
     try:
         return subprocess.Popen(
             [sys.executable, "-P", "-m", module, *map(str, fds)],
             pass_fds=fds,
-            env={"OMP_WAIT_POLICY": "PASSIVE", **os.environ, "OPENBLAS_NUM_THREADS": "1", **(environment or {})},
+            env={**_DEFAULTS, **os.environ, "OPENBLAS_NUM_THREADS": "1", **(environment or {})},
             stdin=subprocess.DEVNULL,
             stdout=2,
             start_new_session=in_own_session,

@@ -13,18 +13,20 @@ So the step is traced for each signature that it can meet, and the job is refuse
 import bisect
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import replace
-from functools import cached_property
+from dataclasses import dataclass, field, replace
+from functools import cached_property, partial
 from typing import Any
 
 import jax
 
+from meshcut.backends.executable import SET_PREFIX
 from meshcut.data.reading import Through
 from meshcut.errors import BadInput
 from meshcut.frontend.jax.equivalence import ValueNumbering
 from meshcut.frontend.jax.jaxprs import Trace, make_jaxpr, shape_of
 from meshcut.frontend.jax.signatures import Change, describe_change, leaf_types, same_signature, with_shapes
 from meshcut.job.definition import Job, named_leaves
+from meshcut.job.evaluation import Evaluation, Pass
 
 MOST_SIGNATURES = 32
 """A state whose signature has not repeated after this many steps is taken to change for ever."""
@@ -93,7 +95,20 @@ def with_checked_batches(job: Job) -> Job:
     firsts = (0, *job.shape_changes)
     checked = [CheckedBatches(job, "step", "batch", first) for first in firsts]
     batch = Through(job.batch, lambda step: checked[bisect.bisect_right(firsts, step) - 1](step))
-    return replace(job, batch=batch, eval_batch=eval_batch)
+    sets = {name: _CheckedSet(each.evaluate, None, of=(job, name)) for name, each in job.evaluations.items()}
+    return replace(job, batch=batch, eval_batch=eval_batch, evaluations=sets)
+
+
+@dataclass(frozen=True, eq=False)
+class _CheckedSet(Evaluation):
+    """One of a job's evaluations, whose batches are compared with its first."""
+
+    of: tuple[Job, str] = field(kw_only=True)
+
+    def _whole_pass(self) -> Pass:
+        job, name = self.of
+        checked = CheckedBatches(job, SET_PREFIX + name, f"{name}'s batch")
+        return job.evaluations[name].batches._replace(batch=checked)
 
 
 class CheckedBatches:
@@ -108,7 +123,8 @@ class CheckedBatches:
 
     def __init__(self, job: Job, consumer: str, name: str, first: int = 0):
         self._job, self._consumer, self._name, self._number = job, consumer, name, first
-        self._make: Callable[[int], Any] = getattr(job, name)
+        of_set = partial(job.batch_of_set, consumer.removeprefix(SET_PREFIX))
+        self._make: Callable[[int], Any] = of_set if consumer.startswith(SET_PREFIX) else getattr(job, name)
         declared = job.batch_shapes if name == "batch" and not first else None
         self._has_first, self._first = declared is not None, jax.tree.map(shape_of, declared)
         self._accepted: deque[Any] = deque(maxlen=MOST_SIGNATURES)

@@ -24,7 +24,7 @@ from meshcut.commits.records import SlurmAllocation
 from meshcut.data import TokenFiles
 from meshcut.data.answers import parse_answers
 from meshcut.data.converting import converted
-from meshcut.data.cursor import Cursor, Cursors
+from meshcut.data.cursor import DISPROVED, Cursor, Cursors
 from meshcut.data.old_places import OldPlaces
 from meshcut.data.reading import Through, feed_of
 from meshcut.data.resuming import fingerprints_of
@@ -101,6 +101,9 @@ class DataCheck:
         )
         self._own_fingerprints: dict[str, set[int]] = {}
         self.cursors = Cursors()
+        failure, latest = log.recheck.failure if log.recheck else "", log.latest and log.latest.data
+        was_unproven = bool(failure and latest and latest.cursors and latest.cursors.is_unproven)
+        self._skip_was_wrong = DISPROVED in failure or was_unproven
         self.disabled_features = record.disabled_features if record else ()
         self.notes: list[str] = []
         """Where each source goes on, if the data may have changed."""
@@ -150,6 +153,7 @@ class DataCheck:
                 self._allow_change()
             return change
         if self._change:
+            self._going_on.require_own_loops(stored.now, self._change)
             return self._change
         self.cursors = replace(
             stored, now=self._going_on.as_before(stored.now), first=self._going_on.renamed(stored.first)
@@ -172,7 +176,11 @@ class DataCheck:
 
     @functools.cached_property
     def _stored(self) -> Cursors:
-        """The commit's cursors. Those of an earlier format are only right for a job that is as it was."""
+        found = self._of_commit()
+        return replace(found, now=replace(found.now, replays=True)) if self._skip_was_wrong else found
+
+    def _of_commit(self) -> Cursors:
+        """Returns the commit's cursors. Those of an earlier format are only right for a job that is as it was."""
         places, parent = self._old_places, self._beginning.parent
         if places is not None:
             return hashing.reading_data(self._job, lambda: converted(self._job.batch, places, self._step))

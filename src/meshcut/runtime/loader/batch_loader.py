@@ -255,7 +255,7 @@ class BatchLoader:
             return _joined([*made_all, make("eval_batch", step - 1)] if has_evaluate else made_all)
         if isinstance(self._job, RemoteJob):
             self._job.feeds_workers = True
-        with self._reading_for(request).batch(step - 1) as made:
+        with self._reading_for(request).batch(step - 1, settles=step == program.last_step) as made:
             made_all.append(make("batch", step - 1))
         self._job.frontend.confirm_step(step - 1)
         if program.evaluates_after(step) and has_evaluate:
@@ -265,7 +265,7 @@ class BatchLoader:
             raise BadInput(f"{change}. {ADVICE}")
         if self._unlike_the_commands is not None:
             raise BadInput(
-                f'on {self._setup.machine}, the leaf "{self._unlike_the_commands}" of batch(0) has other values than '
+                f"on {self._setup.machine}, {self._unlike_the_commands} has other values than "
                 "when the command started. Its files must stay the same on every machine, and building the job must "
                 "give the same in every process, so seed its generators and sort its sets."
             )

@@ -55,6 +55,7 @@ class Request(msgspec.Struct):
     """The key and the cursor of the reading for which the batch is asked for, if there is one."""
     is_trained_on: bool = False
     """Whether workers will take a step on the batch, as they do not on a recheck's."""
+    settles: bool = False
 
 
 class Reply(msgspec.Struct):
@@ -108,7 +109,9 @@ class RemoteJob:
 
     def _fetch(self, request: Request) -> dict[str, np.ndarray]:
         block = calling_block()
-        reply = self._ask(msgspec.structs.replace(request, reading=(block.reading, block.cursor) if block else None))
+        if block:
+            request = msgspec.structs.replace(request, reading=(block.reading, block.cursor), settles=block.settles)
+        reply = self._ask(request)
         if block:
             block.elsewhere.append(reply.reached)
         return {name: self._receive_array(*leaf) for name, leaf in reply.arrays.items()}
@@ -218,7 +221,8 @@ def _make(job: Job, request: Request, readings: Readings) -> Reply:
     make = job.eval_batch if request.function == "eval_batch" and job.eval_batch else job.batch
     if request.function.startswith(SET_PREFIX):
         make = partial(job.batch_of_set, request.function.removeprefix(SET_PREFIX))
-    placing = readings.of(*request.reading).batch(request.step) if request.reading else contextlib.nullcontext()
+    reading = request.reading and readings.of(*request.reading)
+    placing = reading.batch(request.step, request.settles) if reading else contextlib.nullcontext()
     with on_host(), user_code(f"running {request.function}({request.step})", remedy=""), placing as made:
         arrays = {name: np.asarray(to_stored(leaf)) for name, leaf in named_leaves(make(request.step)).items()}
         if request.is_trained_on and request.reading:

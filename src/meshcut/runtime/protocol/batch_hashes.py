@@ -111,6 +111,11 @@ class BatchHistory:
         """Returns the cursor from which loaders make the batches after a step."""
         return (self._chains[step][1] if step in self._chains else self._commands).now
 
+    @property
+    def is_unproven(self) -> bool:
+        """Whether the latest batch has come from a skip that has yet to be proved."""
+        return bool(self._chains) and self._chains[max(self._chains)][1].is_unproven
+
     def admit(self, step: int, by_agent: Mapping[str, BatchHashes], name_of: Callable[[str], str]) -> Dispute | None:
         """Compares every agent's hashes of a step, and remembers them unless it returns a dispute."""
         features = [set(each.features) for each in by_agent.values() if each.features is not None]

@@ -25,6 +25,12 @@ class RecheckRequest(msgspec.Struct, frozen=True):
     waits_for_training: bool = False
     """Whether it must come after the last step, because it would rewind the one `Stream` that training reads."""
     allocation: SlurmAllocation | None = None
+    only_holds: bool = False
+    """Whether the leader asks only that the log hold a commit, while a skip to a place is unproven."""
+    holds_latest: bool = False
+    """Whether that must be the latest, even if another is held."""
+    failure: str = ""
+    """What the skip's proof has found, for the log to record."""
 
     def is_served_by(self, recheck: Recheck | None) -> bool:
         """Returns whether a recheck began late enough to have seen this command's data."""
@@ -50,7 +56,9 @@ class RecheckTask(msgspec.Struct, frozen=True):
 def take_up_recheck(log: CommitLog, request: RecheckRequest) -> RecheckTask | None:
     """Returns the recheck that a new leader is to run, and records it if it is new. Call it before any commit."""
     found = log.recheck
-    if not request.is_served_by(found):
+    if request.only_holds:
+        _hold(log, request)
+    elif not request.is_served_by(found):
         if request.is_owed(found) and (ends := chain_ends(log)):
             # The oldest commit is the one to go back to, and the end of each chain is needed to check that.
             steps = {end.commit.step for end in ends}
@@ -72,6 +80,14 @@ def take_up_recheck(log: CommitLog, request: RecheckRequest) -> RecheckTask | No
     if recheck.checked < (first := end.commit.data.chain.first):
         recheck = replace(recheck, checked=first - 1, chained=0)
     return RecheckTask(recheck, end.commit.data, end.batch_mesh.sizes, is_last=end is ends[-1])
+
+
+def _hold(log: CommitLog, request: RecheckRequest) -> None:
+    """Opens a recheck, as a resume does. A successor that finds it open makes all the batches again."""
+    found = log.recheck if log.recheck and log.recheck.is_open else None
+    if found or chain_ends(log):
+        held = replace(found or Recheck(log.generation), failure=request.failure or (found.failure if found else ""))
+        log.record_recheck(held, holds_latest=request.holds_latest or not found)
 
 
 def chain_ends(log: CommitLog) -> list[Checkpoint]:

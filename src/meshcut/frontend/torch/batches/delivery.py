@@ -16,7 +16,7 @@ import jax
 import numpy as np
 import torch
 
-from meshcut.data import Rows
+from meshcut.data import Rows, stacking
 from meshcut.errors import BadInput, BrokenRule
 from meshcut.frontend.torch.private import without_function_modes, without_modes
 from meshcut.frontend.torch.state.changes import definition_of
@@ -228,6 +228,13 @@ class WideRows(Rows):
         return torch.from_numpy(self.bits[_as_slice(numbers)].view(np.float64)[..., 0])
 
 
+def _wide_rows(leaf: Any, column: Callable[..., Rows]) -> Rows | None:
+    """Returns the rows of a feed's float64 tensors."""
+    if not (isinstance(leaf, torch.Tensor) and leaf.dtype == torch.float64):
+        return None
+    return WideRows(column((*leaf.shape, 2), np.uint32, lambda row: wide.bits_of(np.asarray(row, np.float64))))
+
+
 def _as_slice(numbers: range) -> slice:
     return slice(numbers.start, None if numbers.stop < 0 else numbers.stop, numbers.step)
 
@@ -243,7 +250,11 @@ class Batches:
         """Returns a batch as the user's function does."""
         remedy = "It must take a step's number and return arrays."
         with user_code(f"calling {self.name}({number})", remedy), keeping_settings(self.name, self.function):
-            return self.function(number)
+            token = stacking.exact_columns.set(_wide_rows)
+            try:
+                return self.function(number)
+            finally:
+                stacking.exact_columns.reset(token)
 
     @cached_property
     def first(self) -> Any:

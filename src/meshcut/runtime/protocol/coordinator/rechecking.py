@@ -3,10 +3,15 @@
 It gives each machine one range of steps at a time, and repeats that order in every assignment until it has the answer.
 The log holds the resumed commit from before the leader's first commit until the recheck has passed. It also has the
 recheck's progress, from which a successor goes on. The run does not end well before then.
+
+A loader that has skipped to its place proves that by itself (see data/looping.py), after a fault too. Until it has, the
+log holds a commit in the same way. If the run ends first, its batches are all rechecked.
 """
 
 from msgspec.structs import replace
 
+from meshcut.commits.records import Recheck
+from meshcut.data.cursor import DISPROVED
 from meshcut.job.recheck import ChainRecheck, Steps, describe_change
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -39,6 +44,11 @@ class Rechecking:
         """For each machine, the errors that it has had in a row."""
         self._paused_until: dict[str, float] = {}
         self._reported_at = self._had_machines_at = 0.0
+        self._is_unproven = self._rechecks_skips = self._is_holding = False
+        self._held_at: int | None = None
+        """The latest commit for which it has asked the log to hold one."""
+        self._to_release: Recheck | None = None
+        """The recheck that is open only because a skip is unproven."""
 
     @property
     def is_running(self) -> bool:
@@ -48,18 +58,57 @@ class Rechecking:
     @property
     def must_end_run(self) -> bool:
         """Whether it has failed, and the log knows, so that no export takes the commits since then for sound."""
-        return bool(self.failure) and not self._log_queue.has(s.RecordRecheck)
+        return bool(self.failure) and not self._is_recording
+
+    @property
+    def _is_recording(self) -> bool:
+        return self._log_queue.has(s.RecordRecheck) or (self._is_holding and self._log_queue.has(s.BeginRecheck))
+
+    def follow_skips(self, is_unproven: bool, committed: int | None, is_trained: bool) -> None:
+        """Has the log hold a commit for as long as the latest batch has come from a skip that is unproven."""
+        self._is_unproven = is_unproven and not self._rechecks_skips
+        if not (self._request and (self._is_unproven or self._to_release)) or self.failure:
+            return
+        if not self._has_asked or self.is_running or self._is_recording or self._log_queue.has(s.BeginRecheck):
+            return
+        if not self._is_unproven and self._to_release:
+            self._log_queue.ask(s.RecordRecheck(replace(self._to_release, held=())))
+            self._to_release = None
+        elif is_trained:
+            self._rechecks_skips, self._is_unproven, self._to_release, self._has_asked = True, False, None, False
+            self._hold(holds_latest=True)
+        elif self.is_over and committed and committed != self._held_at:
+            self._held_at = committed
+            self._hold()
+
+    def hear_fault(self, fault: m.Fault) -> None:
+        """Ends the run if a loader has found that its skip has led to other batches."""
+        if self._request and DISPROVED in fault.reason and not self.failure:
+            self.failure = explain_change(fault.reason, 0)
+            self._hold(failure=fault.reason)
+
+    def _hold(self, holds_latest: bool = False, failure: str = "") -> None:
+        assert self._request
+        self.is_over, self._is_holding = False, True
+        request = replace(self._request, only_holds=True, holds_latest=holds_latest, failure=failure)
+        self._log_queue.ask(s.BeginRecheck(request))
 
     def begin(self, log: s.LogState) -> None:
         """Asks the log which recheck to run, once any rollback is done. Call it before asking for a commit."""
-        if self._request and not self._has_asked and not log.has_proposal:
+        if self._request and not self._has_asked and not log.has_proposal and not self._is_holding:
             self._has_asked = True
             self._log_queue.ask(s.BeginRecheck(self._request))
 
     def recorded(self, now: float, answer: s.RecheckRecorded) -> None:
         """Takes the log's answer."""
         self.is_over = not answer.is_open
-        if task := answer.task:
+        task = answer.task
+        if self._is_holding and (task or not self._log_queue.has(s.BeginRecheck)):
+            self._is_holding = False
+            self._to_release = task.recheck if task and not self._rechecks_skips else None
+            if task and task.recheck.failure and self.failure:
+                self.failure = explain_change(task.recheck.failure, task.recheck.steps_held[0])
+        elif task:
             self._task, self._had_machines_at, self._orders = task, now, {}
             self._recheck = ChainRecheck(task.record.chain, task.recheck.checked, task.recheck.chained)
             self._report(now)
@@ -131,12 +180,16 @@ class Rechecking:
             progress = replace(recorded, checked=recheck.checked, chained=recheck.chained)
             self._task = replace(self._task, recheck=progress)
             is_over = recheck.has_passed and self._task.is_last
-            self._log_queue.ask(s.RecordRecheck(replace(progress, held=()) if is_over else progress))
+            self._to_release = progress if is_over and self._is_unproven else None
+            held = () if is_over and not self._to_release else progress.held
+            self._log_queue.ask(s.RecordRecheck(replace(progress, held=held)))
             self._has_asked = is_over or not recheck.has_passed  # Otherwise `begin` asks for the next chain.
 
 
 def explain_change(problem: str, step: int) -> str:
     """Returns the error of a run whose earlier batches are not as they were. `step` is the one that was resumed."""
+    if not step:
+        return f"The data is not what the run was trained on: {problem.rstrip('.')}.\nStart the run again."
     return (
         f"The data is not what the run was trained on: {problem.rstrip('.')}.\n"
         f"The commit of step {step} is kept, and the steps after it may have trained on the changed data. Put the data "

@@ -70,6 +70,8 @@ class Transitions:
         """Ends the running generation, and asks the log for the next. A later call may supply a better explanation."""
         lead = self._lead
         self._training.keeping.failed(fault)
+        if lead.running:
+            lead.rechecking.hear_fault(fault)
         if lead.state:
             lead.state.fault = m.root_cause(lead.state.fault, fault)
         if state := lead.running:
