@@ -173,3 +173,45 @@ def test_a_collator_in_its_fork_cannot_read_what_the_step_changes():
         for number in range(3):
             with reading.batch(number):
                 job.batch(number)
+
+
+class Noised(torch.utils.data.Dataset):
+    offset = 0
+
+    def __init__(self):
+        self.generator = np.random.default_rng(0)
+
+    def __len__(self):
+        return 8
+
+    def __getitem__(self, index):
+        return self.offset + self.generator.random()
+
+
+def test_each_evaluation_has_the_first_pass_of_its_loaders_own_loop():
+    from meshcut.frontend.torch.batches.datasets import one_pass
+
+    def begin(worker):
+        torch.utils.data.get_worker_info().dataset.offset = 10
+
+    loader = torch.utils.data.DataLoader(Noised(), 4, num_workers=1, worker_init_fn=begin)
+    whole = one_pass(meshcut.Evaluation(print, loader), "valid")()
+    assert [whole.batch(number).tolist() for number in (0, 1, 0, 1)] == 2 * [each.tolist() for each in loader]
+
+
+def test_an_evaluation_does_not_count_the_examples_that_a_collator_drops():
+    from meshcut.frontend.torch.batches.datasets import one_pass
+
+    def examples_of(values, collate):
+        loader = torch.utils.data.DataLoader(values, 4, collate_fn=collate)
+        return one_pass(meshcut.Evaluation(print, loader), "valid")().examples
+
+    assert examples_of([1, None, None, None, 3, 3], lambda x: torch.tensor([*filter(None, x)])) == (1, 2)
+    assert examples_of([1, -1, -1, -1, 3, 3], lambda x: torch.tensor([each for each in x if each > 0])) is None
+
+
+def test_a_late_eval_batch_of_a_loader_reads_no_earlier_one():
+    from meshcut.frontend.torch.batches.datasets import as_batch_function
+
+    loader = torch.utils.data.DataLoader(range(12), 4)
+    assert as_batch_function(loader, None, False, "eval_batch")(3 * 10**9 + 2).tolist() == [8, 9, 10, 11]

@@ -61,9 +61,8 @@ class Column(Rows):
         return rows
 
 
-exact_columns: ContextVar[Callable[[Any, Callable[..., Column]], Rows | None] | None] = ContextVar(
-    "exact", default=None
-)
+ExactColumn = Callable[[Any, Callable[..., Column]], Rows | None]
+exact_columns: ContextVar[ExactColumn | None] = ContextVar("exact_columns", default=None)
 """A front end's way to make the column of a leaf that NumPy would narrow. It is given what makes any `Column`."""
 
 
