@@ -7,8 +7,9 @@ import sys
 
 import pytest
 
+import meshcut
 from meshcut.commits import open_log
-from tests.runtime.commands import Command, eventually, train
+from tests.runtime.commands import eventually, train
 
 JOB = """
 import math, os, time
@@ -62,18 +63,14 @@ def start(tmp_path):
     return command
 
 
-def export(tmp_path, *flags):
-    return Command("export", tmp_path / "weights.safetensors", *flags, run_dir=tmp_path / "run")
-
-
 def sum_of(steps, limit=300):
     return sum(number + 1000 * (number > limit) for number in range(1, 4 * steps + 1))
 
 
 def assert_is_refused_and_goes_on(run, start, tmp_path):
     assert "--from-step 60" in run.refusal(exit_code=1)
-    with export(tmp_path) as exported:
-        assert "Name step 60" in exported.refusal()
+    with pytest.raises(meshcut.BadInput, match="Name step 60"):
+        meshcut.export(tmp_path / "run", tmp_path / "weights.safetensors")
     with start(100, "--from-step", 60) as again:
         assert again.result()["metrics"]["sum"] == sum_of(100)
 
@@ -106,13 +103,14 @@ def test_a_right_skip_holds_its_commit_only_until_it_is_proved(start, tmp_path):
 OPEN = """
 import meshcut
 with meshcut.open("job.py", {"data": 1}, run_dir="run", settings={"limit": "300"}) as run:
-    for _ in range(5):
+    for _ in range(20):
         run.step()
 """
 
 
-def test_an_open_run_that_closes_before_the_proof_leaves_it_to_the_next_recheck(start, tmp_path):
+def test_an_open_run_that_closes_before_the_proof_has_its_batches_rechecked(start, tmp_path):
     with start(60) as run:
         run.result()
-    subprocess.run([sys.executable, "-c", OPEN], cwd=tmp_path, check=True, timeout=240)
-    assert open_log(tmp_path / "run").recheck.steps_held[0] == 60
+    done = subprocess.run([sys.executable, "-c", OPEN], cwd=tmp_path, capture_output=True, text=True, timeout=240)
+    recheck = open_log(tmp_path / "run").recheck
+    assert "--from-step 60" in done.stderr and recheck.failure and recheck.steps_held[0] == 60

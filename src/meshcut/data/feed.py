@@ -158,6 +158,10 @@ class Feed:
     def _reader_from(self) -> Callable[[int], Reader]:
         return functools.cache(lambda since: Reader(self.stages, Cursor(since=since)))
 
+    def close(self) -> None:
+        """Ends the forks with which it has answered plain calls. Later ones start anew."""
+        vars(self).pop("_reader_from", None)
+
     def batch_of(self, draw: Draw, seed: int) -> Any:
         """Returns the batch of some records. It reads none that a lazy leaf can stand for."""
         stage = draw.stage

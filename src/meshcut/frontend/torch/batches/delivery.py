@@ -250,11 +250,15 @@ class Batches:
         """Returns a batch as the user's function does."""
         remedy = "It must take a step's number and return arrays."
         with user_code(f"calling {self.name}({number})", remedy), keeping_settings(self.name, self.function):
-            token = stacking.exact_columns.set(_wide_rows)
-            try:
-                return self.function(number)
-            finally:
-                stacking.exact_columns.reset(token)
+            return self.call(number)
+
+    def call(self, number: int) -> Any:
+        """Calls the user's function."""
+        token = stacking.exact_columns.set(_wide_rows)
+        try:
+            return self.function(number)
+        finally:
+            stacking.exact_columns.reset(token)
 
     @cached_property
     def first(self) -> Any:
@@ -293,7 +297,7 @@ class Batches:
     def make(self, number: int) -> tuple[Any, dict[str, Any]]:
         """Returns a batch as the user's function does, and its arrays."""
         self.prepare()  # This comes first, because the user's function may reuse its buffers.
-        batch = self.function(number)
+        batch = self.call(number)
         arrays = self.flatten(batch, f"{self.name}({number})")
         return batch, arrays | {NUMBER: np.int32(number)} if self.is_numbered else arrays
 

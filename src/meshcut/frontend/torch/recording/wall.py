@@ -22,6 +22,7 @@ import numpy as np
 import torch
 
 from meshcut.data import Rows, forks, placing
+from meshcut.data.reading import feed_of
 from meshcut.errors import BadInput, BrokenRule, DataFault
 from meshcut.frontend.torch.batches.delivery import Batches, DerivedRows, Evaluations, Shapes, leaves_of
 from meshcut.frontend.torch.recording import reshaping
@@ -185,6 +186,8 @@ class Wall:
 
     def probe(self, batches: Batches) -> None:
         """Runs the start of the loop, so that most jobs which break a rule are refused before they train."""
+        if feed := feed_of(batches.function):
+            feed.close()  # Its forks are from before there was a wall.
         with _unless_short():
             for number in range(_PROBED_BATCHES):
                 after_a_step = self._sample(number)
