@@ -160,6 +160,8 @@ def test_the_example_ends_with_one_digest_through_a_lost_machine_and_new_weights
 
 
 def test_a_collator_in_its_fork_cannot_read_what_the_step_changes():
+    import meshcut.torch
+
     seen = {"steps": 0}
 
     def step(model, optimizer, batch):
