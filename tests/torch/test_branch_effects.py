@@ -306,7 +306,20 @@ def adds_to_a_tensor_or_a_number(x):
     return extra
 
 
+def asks_which_has_won(x):
+    larger = max(both := [x + 1, 1 - x])
+    return sum(each * (2 if each is larger else 1) for each in both)
+
+
+def replays_a_draw_in_either_branch(x):
+    state, first = torch.get_rng_state(), torch.rand(())
+    torch.set_rng_state(state)
+    return first == (torch.rand(()) if x > 0 else torch.rand(()))  # noqa: RUF034
+
+
 REFUSED = {
+    asks_which_has_won: "with `is`",
+    replays_a_draw_in_either_branch: "repeats an earlier one",
     rewinds_the_generator: "repeats an earlier one",
     adds_to_a_tensor_or_a_number: "selected from",
     writes_to_a_choice_of_a_choice: "selected from",
@@ -444,9 +457,17 @@ def test_no_way_leads_round_the_refusal_of_a_gradient_that_may_be_none(kind, ste
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A choice of a tensor or a number is always a tensor.")
-@pytest.mark.parametrize("use", [torch.is_tensor, lambda x: (1 - x) * 1e7])
-def test_a_number_that_is_chosen_over_a_tensor_stays_a_number(use):
-    assert_as_eager(make, reporting(lambda x: use(min(x + 2, 0.9999999))))
+def test_a_number_that_is_chosen_over_a_tensor_stays_a_number():
+    assert_as_eager(make, reporting(lambda x: torch.is_tensor(min(x + 1, 0.5))))
+
+
+@pytest.mark.parametrize("dtype, number", [(torch.bfloat16, 0.999), (torch.float16, 1e-8), (torch.float32, 0.9999999)])
+def test_a_number_that_is_chosen_over_a_tensor_keeps_its_digits(dtype, number):
+    def shares(x):
+        chosen = [min((x + 2).to(dtype), number), (x + 2).to(dtype) if x > 5 else number]
+        return sum(float(each * (1 - each)) for each in chosen) / (number * (1 - number))
+
+    assert_as_eager(make, reporting(shares))
 
 
 def test_a_later_backward_pass_may_make_a_gradient_certain():

@@ -11,6 +11,7 @@ from functools import cache, partial, reduce
 from types import CodeType, FunctionType, GeneratorType
 from typing import Any
 
+import numpy as np
 import torch
 
 from meshcut.frontend.torch import private
@@ -18,6 +19,7 @@ from meshcut.frontend.torch.patching import replaced, replaced_at, sites_of, sta
 from meshcut.frontend.torch.state.heap import Snapshot
 from meshcut.frontend.torch.symbolic import refusals
 from meshcut.frontend.torch.symbolic.callers import is_called_by_model
+from meshcut.frontend.torch.symbolic.dtypes import to_numpy
 from meshcut.frontend.torch.symbolic.extremes import Extremes
 from meshcut.frontend.torch.symbolic.numbers import NOT_CAUGHT, Number
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of, note_chosen
@@ -180,7 +182,7 @@ def _extreme(
 ) -> Callable[..., Any]:
     def better(one: Any, other: Any) -> Any:
         if isinstance(one, TracedTensor) or isinstance(other, TracedTensor):
-            result = extremes.chosen(other > one if is_better is torch.gt else other < one, other, one)
+            result = extremes.chosen(other > one if is_better is torch.gt else other < one, *widened(other, one))
             note_chosen(result, (one, other), refusals.selected_and_written())
             return result
         one, other = (each if isinstance(each, Number) else as_number(each) for each in (one, other))
@@ -195,6 +197,23 @@ def _extreme(
         return reduce(better, args)
 
     return function
+
+
+def widened(one: Any, other: Any) -> tuple[Any, Any]:
+    """Gives a tensor a dtype that also holds the number which may be chosen in its place, and 1 minus that number."""
+    if torch.is_tensor(one) == torch.is_tensor(other):
+        return one, other
+    tensor, number = (one, other) if torch.is_tensor(one) else (other, one)
+    dtype = tensor.dtype
+    if tensor.is_floating_point() and type(number) is not bool:
+        for wider in (torch.float32, torch.float64):
+            if isinstance(number, Number):
+                is_held = dtype.itemsize >= 4
+            else:
+                error = abs(float(np.asarray(number, np.float64).astype(to_numpy(dtype))) - number)
+                is_held = not error > 1e-4 * min(abs(number), abs(1 - number))
+            dtype = dtype if is_held else torch.promote_types(dtype, wider)
+    return (tensor.to(dtype), number) if tensor is one else (number, tensor.to(dtype))
 
 
 def _is_known(number: Any) -> bool:

@@ -16,11 +16,16 @@ from collections.abc import Callable
 from types import CodeType, FrameType
 from typing import Any
 
+import torch
+
 from meshcut.frontend.torch.symbolic.callers import is_only_shown
 from meshcut.project.own_code import is_model_file, is_users_file
 
 stand_ins: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-"""The objects that stand for a scalar, by `id`. Each has that scalar's class as `stands_for`."""
+"""The objects that stand for a scalar, by `id`. Each has that scalar's class as `stands_for`.
+
+So do the tensors that stand for one of two others, as the result of `max` does.
+"""
 
 _UNKNOWN = object()
 _Position = tuple[int | None, int | None]
@@ -120,6 +125,8 @@ def _identity_test(before: list[dis.Instruction]) -> _Test:
         other = _last_operand(before, frame)
 
         def is_wrong(stand_in: Any) -> bool:
+            if isinstance(stand_in, torch.Tensor):
+                return other is _UNKNOWN or isinstance(other, torch.Tensor)
             if other is _UNKNOWN or id(other) in stand_ins:
                 return stand_in.stands_for is bool
             if type(other) is bool is stand_in.stands_for and not is_users_file(frame.f_code.co_filename):
@@ -133,7 +140,8 @@ def _identity_test(before: list[dis.Instruction]) -> _Test:
 
 def _type_test(frame: FrameType) -> Callable[[Any], bool]:
     is_pythons = "type" not in frame.f_globals  # Otherwise scalars.py has put one there that gives the right answer.
-    return lambda _: is_pythons and not (is_users_file(frame.f_code.co_filename) and is_only_shown(frame))
+    is_shown = lambda: is_users_file(frame.f_code.co_filename) and is_only_shown(frame)  # noqa: E731
+    return lambda stand_in: is_pythons and not isinstance(stand_in, torch.Tensor) and not is_shown()
 
 
 def _last_operand(before: list[dis.Instruction], frame: FrameType) -> Any:

@@ -111,7 +111,8 @@ def python_reads_data() -> Untraceable:
 
 def tests_identity() -> Untraceable:
     return Untraceable(
-        "This tests a number with `is`, `match` or `type`, but the step is traced once, with a stand-in for it.",
+        "This tests a number or a chosen tensor with `is`, `match` or `type`, but the step is traced once, with a "
+        "stand-in for it.",
         "Use the number as a factor, or choose with torch.where. To ask for its class, use isinstance.",
     )
 

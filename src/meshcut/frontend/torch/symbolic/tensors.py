@@ -13,6 +13,7 @@ import torch
 from torch.overrides import handle_torch_function, has_torch_function_unary
 
 from meshcut.frontend.torch import private
+from meshcut.frontend.torch.symbolic import identity
 from meshcut.frontend.torch.symbolic.refusals import Crossing, Untraceable, lines_of_the_job
 from meshcut.frontend.torch.symbolic.values import Value, next_serial
 from meshcut.frontend.torch.symbolic.views import Geometry
@@ -146,6 +147,7 @@ def entangle(one: torch.Tensor, other: torch.Tensor, refusal: Untraceable) -> No
 
 def note_chosen(result: torch.Tensor, options: Sequence[Any], refusal: Untraceable) -> None:
     """Notes that a tensor is one of some `options` in eager PyTorch, and so may even be a number."""
+    identity.stand_ins[id(result)] = result
     for each in options:
         if isinstance(each, TracedTensor):
             entangle(result, each, refusal)

@@ -27,7 +27,7 @@ from meshcut.frontend.torch import private
 from meshcut.frontend.torch.state.heap import Place, Snapshot, is_same, is_unchanged
 from meshcut.frontend.torch.state.holders import Holder, is_patch, of_globals
 from meshcut.frontend.torch.state.overlay import ABSENT, Overlay, TensorStates
-from meshcut.frontend.torch.state.scalars import as_number
+from meshcut.frontend.torch.state.scalars import as_number, widened
 from meshcut.frontend.torch.state.settings import SETTINGS
 from meshcut.frontend.torch.state.shared_memory import local_variables, of_frame
 from meshcut.frontend.torch.symbolic import refusals, rewriting, tensors
@@ -300,7 +300,8 @@ class Fork:
         is_mixed = len(given) == 1 and (like.ndim or not like.is_floating_point())
         if is_mixed or (like.shape, like.dtype) != (given[-1].shape, given[-1].dtype):
             raise Differs(f"they leave `{name}` with different shapes or dtypes.")
-        first, second = (x if isinstance(x, torch.Tensor) else _tensor_of(x).to(like.dtype) for x in (one, other))
+        dtype = next(filter(torch.is_tensor, options := widened(one, other))).dtype
+        first, second = (x if isinstance(x, torch.Tensor) else _tensor_of(x).to(dtype) for x in options)
         result = torch.where(self._holds, first, second)
         tensors.note_chosen(result, (one, other), refusals.selected_and_written())
         return result
