@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from meshcut.errors import BadInput
-from meshcut.project.own_code import is_users_class
+from meshcut.project.own_code import is_users_class, is_users_file
 
 _IN_ITS_CODE = """per_device_train_batch_size per_device_eval_batch_size num_train_epochs max_steps learning_rate
     lr_scheduler_type lr_scheduler_kwargs warmup_steps warmup_ratio optim optim_args weight_decay adam_beta1 adam_beta2
@@ -19,12 +19,12 @@ _IN_ITS_CODE = """per_device_train_batch_size per_device_eval_batch_size num_tra
     dataset_num_proc eos_token pad_token max_length truncation_mode shuffle_dataset packing packing_strategy
     padding_free pad_to_multiple_of eval_packing completion_only_loss assistant_only_loss loss_type loss_weights
     disable_dropout precompute_ref_log_probs precompute_ref_batch_size ld_alpha f_divergence_type
-    f_alpha_divergence_coef label_smoothing beta use_weighting discopop_tau"""
+    f_alpha_divergence_coef label_smoothing beta use_weighting discopop_tau logging_nan_inf_filter"""
 """The trainer's own code, which a run calls, acts on these."""
 _OF_THE_RUN = "eval_strategy eval_steps save_strategy save_steps save_total_limit"
 """`run_options` translates these."""
 _WITHOUT_EFFECT = """output_dir run_name project do_train do_eval do_predict logging_strategy logging_steps
-    logging_first_step logging_nan_inf_filter log_on_each_node log_level log_level_replica disable_tqdm
+    logging_first_step log_on_each_node log_level log_level_replica disable_tqdm
     skip_memory_metrics prediction_loss_only eval_do_concat_batches eval_use_gather_object eval_accumulation_steps
     include_for_metrics batch_eval_metrics metric_for_best_model greater_is_better save_only_model save_on_each_node
     enable_jit_checkpoint restore_callback_states_from_checkpoint full_determinism use_cpu torch_compile
@@ -90,6 +90,9 @@ def _of_values(trainer: Any) -> Iterator[tuple[str, str]]:
     args = trainer.args
     if args.world_size > 1 or args.n_gpu > 1:
         yield "several processes or GPUs", "Give use_cpu=True, and use no launcher. The mesh says where a run trains."
+    if not hasattr(trainer.train_dataset, "__len__"):
+        for name in (each for each in ("eval_strategy", "save_strategy") if getattr(args, each) == "epoch"):
+            yield f"{name}='epoch' for a stream", 'A run has to know beforehand at which steps that is. Use "steps".'
     if args.save_strategy == "best":
         yield "save_strategy='best'", _REMEDIES["load_best_model_at_end"]
     if args.lr_scheduler_type in ("reduce_lr_on_plateau", "greedy"):
@@ -117,7 +120,8 @@ def _of_callbacks(trainer: Any) -> Iterator[tuple[str, str]]:
 def _of_methods(trainer: Any) -> Iterator[tuple[str, str]]:
     known = library_class(trainer)
     for name, method in inspect.getmembers_static(known, inspect.isfunction):
-        if name not in _CALLED.split() and inspect.getattr_static(trainer, name) is not method:
+        is_patched = is_users_file(method.__code__.co_filename)
+        if name not in _CALLED.split() and (is_patched or inspect.getattr_static(trainer, name) is not method):
             yield f"its own {name}()", "A run does not call that. Move the code into compute_loss or training_step."
 
 

@@ -5,6 +5,7 @@ the scheduler are prepared by the trainer. Each step then calls its `training_st
 """
 
 import contextlib
+import copy
 import gc
 import inspect
 import linecache
@@ -18,7 +19,10 @@ from unittest import mock
 import jax
 import torch
 
-from meshcut.data.seeding import Generators, seeded
+from meshcut.data.schedules import as_feed
+from meshcut.data.seeding import Generators
+from meshcut.errors import BadInput
+from meshcut.frontend.torch import private
 from meshcut.frontend.torch.batches.batch_layout import FOR_ANY_BATCH
 from meshcut.frontend.torch.job import job
 from meshcut.frontend.torch.state.scalars import as_number
@@ -30,17 +34,15 @@ from meshcut.frontend.torch.tracing.replay import Replay
 from meshcut.frontend.torch.tracing.selection import EXPECTED_TESTS
 from meshcut.frontend.torch.tracing.session import EAGER
 from meshcut.frontend.torch.trainer.arguments import library_class, refuse_what_is_not_honoured, run_options
-from meshcut.frontend.torch.trainer.batches import TrainingBatches
+from meshcut.frontend.torch.trainer.loop import Loaders, TrainersLoop, TrainersSet, parts_of
 from meshcut.frontend.torch.trainer.published import PublishedWeights
 from meshcut.job import Job
-from meshcut.job.evaluation import Evaluation
 from meshcut.job.user_code import user_code
 from meshcut.metrics.combining import Mean
 
-_DATA = ("train_dataset", "eval_dataset", "data_collator")
 _OF_A_COUNT = " > 0 else 0.0"
 """TRL tests in this way whether a batch has any token to take a mean over."""
-_TOKENIZERS = ("processing_class", "_tokenizer")
+_OTHER_PARTS = "The trainer's get_batch_samples() drops or adds batches. Do that in its dataset, or in its sampler."
 
 
 def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
@@ -57,40 +59,39 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
     """
     create = trainer if callable(trainer) else lambda: trainer
     given, seed = _without_weights(create) if callable(trainer) else (trainer, torch.initial_seed())
-    known, generators = library_class(given), None if callable(trainer) else Generators()
+    known = library_class(given)
     refuse_what_is_not_honoured(given)
     FOR_ANY_BATCH.add(file := inspect.getfile(known))
     EXPECTED_TESTS.update((file, at) for at, line in enumerate(linecache.getlines(file), 1) if _OF_A_COUNT in line)
-    with (
-        user_code("asking the trainer for its data", remedy="Correct this so that trainer.train() runs."),
-        seeded(seed),
-    ):
-        loader = given.get_train_dataloader()
-        batches = TrainingBatches(given, loader, generators)
-        sets = dict(_evaluation_loaders(given))
-    unwalked, published, made, scheduling = _Unwalked(loader), PublishedWeights(), SimpleNamespace(), SimpleNamespace()
+    seed = given.args.seed if given.model_init else seed  # `train` then sets it again.
+    generators = Generators.of_seed(seed) if callable(trainer) or given.model_init else Generators()
+    with user_code("asking the trainer for its data", remedy="Correct this so that trainer.train() runs."):
+        first = Loaders(given, copy.copy(generators))
+        _, steps_an_epoch, *_, steps = given.set_initial_training_values(given.args, first.training)
+    published, made, scheduling = PublishedWeights(), SimpleNamespace(loaders=first), SimpleNamespace()
 
     def make() -> tuple[torch.nn.Module, torch.optim.Optimizer]:
         made.trainer = own = create()
-        model = _prepare(own, unwalked, published)
+        with private.without_modes(), private.without_function_modes():
+            made.loaders = first if own is given else Loaders(own, copy.copy(generators))
+        model = _prepare(made.loaders, published)
         scheduling.scheduler = own.lr_scheduler
         return model, own.optimizer
 
     def step(_: Any, optimizer: Any, batch: Any) -> dict[str, Any]:
-        return _take_step(made.trainer, optimizer, batches, batch)
+        with made.loaders.sharing.guarding("The step", batch["changed"]), _in_one_chunk():
+            return _take_step(made.loaders, optimizer, batch)
 
     def evaluate(_: Any, batch: Any) -> dict[str, Any]:
-        with _in_one_chunk():
-            loss, *_ = made.trainer.prediction_step(made.trainer.model, batch, True)
-        logged = {name.removeprefix("eval_"): value for name, value in _logged(made.trainer).items()}
-        # The trainer weighs only its loss by a batch's examples.
-        return {name: Mean(value, 1) for name, value in logged.items() if name != "epoch"} | {"loss": loss}
+        with made.loaders.sharing.guarding("The evaluation"), _in_one_chunk():
+            return _evaluate(made.trainer, batch)
 
-    evaluations = {name: Evaluation(evaluate, each) for name, each in sets.items()} | options.pop("evaluations", {})
+    loop = TrainersLoop(lambda: made.loaders)
+    evaluations = {name: TrainersSet(evaluate, loop, name=name) for name in first.sets} | options.pop("evaluations", {})
     tokenizer = given.processing_class or getattr(given.data_collator, "tokenizer", None)
     options = {"tokenizer": tokenizer, "evaluations": evaluations, **options}
-    defaults = run_options(given.args, batches.steps, batches.steps_an_epoch)
-    return job(mesh, make, step, batches.loader, lambda _: scheduling.scheduler, run_options=defaults, **options)
+    defaults = run_options(given.args, steps, steps_an_epoch)
+    return job(mesh, make, step, as_feed(loop), lambda _: scheduling.scheduler, run_options=defaults, **options)
 
 
 def _without_weights(create: Callable[[], Any]) -> tuple[Any, int]:
@@ -101,52 +102,25 @@ def _without_weights(create: Callable[[], Any]) -> tuple[Any, int]:
         return create(), torch.initial_seed()
 
 
-def _evaluation_loaders(trainer: Any) -> Iterator[tuple[str, Any]]:
-    if isinstance(trainer.eval_dataset, dict):
-        yield from ((f"eval_{name}", trainer.get_eval_dataloader(name)) for name in trainer.eval_dataset)
-    elif trainer.eval_dataset is not None:
-        yield "eval", trainer.get_eval_dataloader()
-
-
-class _Unwalked:
-    """Stands for data or a tokenizer. Those take long to walk, and no snapshot looks into this."""
-
-    def __init__(self, thing: Any) -> None:
-        self._thing = thing
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(object.__getattribute__(self, "_thing"), name)
-
-    def __len__(self) -> int:
-        return len(self._thing)
-
-    def __getitem__(self, key: Any) -> Any:
-        return self._thing[key]
-
-    def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        return self._thing(*args, **kwargs)
-
-
 class _HasBegun(BaseException):
     """Leaves `train` before its first step."""
 
 
-def _prepare(trainer: Any, loader: _Unwalked, published: PublishedWeights) -> torch.nn.Module:
+def _prepare(loaders: Loaders, published: PublishedWeights) -> torch.nn.Module:
     """Runs all that `train` does before its first step. Returns the model, with any reference or teacher beside it."""
 
     def begin(*_: Any) -> None:
         raise _HasBegun
 
-    vars(trainer).update({x: _Unwalked(vars(trainer)[x]) for x in _DATA if vars(trainer).get(x) is not None})
+    trainer = loaders.trainer
     trainer.callback_handler.callbacks = []
     with contextlib.ExitStack() as stack, contextlib.suppress(_HasBegun):
         stack.enter_context(mock.patch.dict(vars(trainer.callback_handler), on_train_begin=begin))
-        stack.enter_context(mock.patch.object(trainer, "get_train_dataloader", lambda: loader))
+        stack.enter_context(mock.patch.object(trainer, "get_train_dataloader", lambda: loaders.training))
         stack.enter_context(mock.patch.object(trainer.accelerator, "prepare_optimizer", lambda own, **_: own))
         stack.enter_context(mock.patch.object(gc, "collect"))  # Accelerate would scan the whole heap, for seconds.
         trainer.train()
-    for owner in (vars(trainer), vars(trainer.callback_handler)):
-        owner.update({name: _Unwalked(owner[name]) for name in _TOKENIZERS if owner.get(name) is not None})
+    loaders.sharing.hide_from_recordings()
     if isinstance(torch.empty(()), TracedTensor):  # A recording would find these counters, and then start again.
         trainer.state.global_step, trainer.state.epoch = as_number(0), as_number(0.0)
         vars(trainer).update({name: as_number(0) for name in vars(trainer).keys() & {"_total_train_tokens"}})
@@ -165,16 +139,18 @@ def _models_of(trainer: Any) -> torch.nn.Module:
     return torch.nn.ModuleDict({"model": trainer.model} | others) if others else trainer.model
 
 
-def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: Any) -> dict[str, Any]:
+def _take_step(loaders: Loaders, optimizer: Any, batch: Any) -> dict[str, Any]:
     """Does what the trainer's loop does from one step of the optimizer to the next."""
-    model, args, state, parts = trainer.model, trainer.args, trainer.state, batches.parts_of(batch)
-    parts, items = trainer.get_batch_samples(iter(parts), len(parts), args.device)
-    trainer.current_gradient_accumulation_steps = len(parts)
-    with _in_one_chunk():
-        loss = 0
+    trainer, given = loaders.trainer, parts_of(batch)
+    model, args, state, losses = trainer.model, trainer.args, trainer.state, []
+    with loaders.sharing.without_records():
+        parts, items = trainer.get_batch_samples(_exactly(given), len(given), args.device)
+        if len(parts) != len(given):
+            raise BadInput(_OTHER_PARTS)
+        trainer.current_gradient_accumulation_steps = len(parts)
         for number, part in enumerate(parts, 1):
             trainer.accelerator.gradient_state._set_sync_gradients(number == len(parts))
-            loss = loss + trainer.training_step(model, part, items)
+            losses.append(trainer.training_step(model, part, items))
     trainer.current_gradient_accumulation_steps = None
     gradients = [each.grad for each in model.parameters() if each.grad is not None]
     norm = torch.nn.utils.get_total_norm(gradients)
@@ -183,8 +159,31 @@ def _take_step(trainer: Any, optimizer: Any, batches: TrainingBatches, batch: An
     optimizer.step()
     model.zero_grad()
     state.global_step += 1
-    state.epoch = batches.epoch_after(state.global_step, batch)
-    return _logged(trainer) | {"loss": loss, "grad_norm": norm, "learning_rate": optimizer.param_groups[0]["lr"]}
+    state.epoch = batch["epoch"].item()
+    loss = torch.zeros(())
+    for each in losses:  # A part with no labels has no finite loss. The trainer's filter would hide a divergence too.
+        loss = loss + (torch.where(each.isfinite() | ~norm.isfinite(), each, loss) if _filters(trainer) else each)
+    logs = {"loss": loss.item(), "grad_norm": norm.item(), "learning_rate": optimizer.param_groups[0]["lr"]}
+    return logs | _logged(trainer, logs.copy())
+
+
+def _exactly(parts: list[Any]) -> Iterator[Any]:
+    """The loop has given the later batches to later steps."""
+    yield from parts
+    raise BadInput(_OTHER_PARTS)
+
+
+def _evaluate(trainer: Any, batch: Any) -> dict[str, Any]:
+    """The trainer weighs only its loss by a batch's examples."""
+    loss, *_ = trainer.prediction_step(trainer.model, batch["inputs"], True)
+    logged = {name.removeprefix("eval_"): Mean(x, 1) for name, x in _logged(trainer, {}).items() if name != "epoch"}
+    if loss is None:
+        return logged
+    return logged | {"loss": Mean(loss, batch["weight"] * loss.isfinite() if _filters(trainer) else batch["weight"])}
+
+
+def _filters(trainer: Any) -> bool:
+    return bool(trainer.args.logging_nan_inf_filter)
 
 
 def _in_one_chunk() -> contextlib.AbstractContextManager[object]:
@@ -195,9 +194,9 @@ def _in_one_chunk() -> contextlib.AbstractContextManager[object]:
     )
 
 
-def _logged(trainer: Any) -> dict[str, Any]:
-    """Returns the numbers that the trainer has logged since the last call, and those that it would add to a log."""
-    trainer.log({})
+def _logged(trainer: Any, logs: dict[str, Any]) -> dict[str, Any]:
+    """Returns the numbers that the trainer has logged since the last call, and what it makes of some `logs`."""
+    trainer.log(logs)
     entries = {name: value for entry in trainer.state.log_history for name, value in entry.items() if name != "step"}
     trainer.state.log_history.clear()
     numbers: dict[str, Any] = {name: x for name, x in entries.items() if isinstance(x, Real | Number | torch.Tensor)}

@@ -1,0 +1,136 @@
+"""Gives each step the batches that a trainer's own loop does. That loop runs in a fork, where it trains nothing.
+
+A step gets its *parts*, which are the batches for which the loop would call `training_step`.
+"""
+
+import gc
+import itertools
+import queue
+import threading
+from collections.abc import Callable, Iterator
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+import torch
+
+from meshcut.data.loops import Item, Loop, Start
+from meshcut.data.seeding import Generators
+from meshcut.data.skipping import Skipper, Spot
+from meshcut.errors import DataFault
+from meshcut.frontend.torch.recording.watch import Watch
+from meshcut.frontend.torch.trainer.sharing import Sharing, name_of
+
+
+class Loaders:
+    """One trainer with its loaders, which only a fork ever iterates over."""
+
+    def __init__(self, trainer: Any, generators: Generators) -> None:
+        """`generators` are the global ones, as `train` would find them."""
+        self.trainer, self.generators, sets = trainer, generators, trainer.eval_dataset
+        names = {f"eval_{x}": [x] for x in sets} if isinstance(sets, dict) else {} if sets is None else {"eval": []}
+        with generators.in_use():
+            self.training = trainer.get_train_dataloader()
+        with Generators().in_use():
+            self.sets = {name: trainer.get_eval_dataloader(*arguments) for name, arguments in names.items()}
+        self.sharing = Sharing(trainer, {"loader": self.training} | self.sets)
+
+
+class TrainersLoop(Loop):
+    """A stream whose items are whole steps, and whose one pass is all of `train`."""
+
+    follows_runs_seed = False
+
+    def __init__(self, loaders: Callable[[], Loaders]) -> None:
+        self._loaders = loaders
+        super().__init__()
+
+    def parts(self, batch: Any) -> list[Any]:
+        return parts_of(batch)
+
+    def loop(self, start: Start) -> Iterator[Item | None]:
+        items = queue.Queue[Item | BaseException | None](1)
+        threading.Thread(target=_IdleTraining(self._loaders(), start.mark, items.put).run, daemon=True).start()
+        while not isinstance(item := items.get(), BaseException):
+            yield item
+        raise item
+
+
+def parts_of(batch: Any) -> list[Any]:
+    """Returns the batches for which a step calls `training_step`."""
+    return list(batch["parts"][: len(batch.get("present", batch["parts"]))])
+
+
+class _IdleTraining:
+    """Takes the place of all that a trainer's loop does with its batches. It spoils the trainer."""
+
+    def __init__(self, loaders: Loaders, mark: Any, put: Callable[[Any], None]) -> None:
+        self._loaders, self._trainer, self._put = loaders, loaders.trainer, put
+        self._first_step, spot = mark or (0, ())
+        """The count of steps with which the marked epoch begins."""
+        self._start = Spot(*spot)
+        self._skipper, self._watch = Skipper(loaders.training, self._start), Watch(loaders.sharing.reached())
+        self._epoch, self._dropped, self._read = -1, 0, 0
+        self._parts: list[Any] = []
+        self._changed: set[str] = set()
+
+    def run(self) -> None:
+        trainer, loader, idle = self._trainer, self._loaders.training, lambda *_, **__: None
+        vars(trainer).update(
+            dict.fromkeys(("_maybe_log_save_evaluate", "_finalize_training", "_get_learning_rate"), idle),
+            optimizer=SimpleNamespace(step=idle),
+            lr_scheduler=SimpleNamespace(step=idle),
+            get_train_dataloader=lambda: loader,
+            _prepare_for_training=lambda *_: (torch.nn.Module(), loader),
+            get_batch_samples=self._fetch,
+            training_step=lambda *_, **__: torch.zeros(()),
+            floating_point_ops=lambda _: 0,
+        )
+        vars(trainer.callback_handler).update(callbacks=[], on_epoch_begin=self._begin, on_step_end=self._end_step)
+        vars(gc)["collect"] = idle  # Accelerate would scan the whole heap, for seconds.
+        try:
+            with self._loaders.generators.in_use():
+                trainer._inner_training_loop(trainer._train_batch_size, trainer.args)
+            raise DataFault(
+                f"trainer.train() ends after {(done := trainer.state.global_step)} steps, since its dataset or its "
+                f"sampler gives less than its `len`. Train for {done} steps, or correct that `len`."
+            )
+        except BaseException as error:
+            self._put(error)
+
+    def _begin(self, _: Any, state: Any, control: Any) -> Any:
+        self._epoch, self._read = self._epoch + 1, 0
+        if self._epoch == self._start.epoch:
+            state.global_step = self._first_step
+        self._steps_before, state.log_history = state.global_step, None
+        self._dropped = self._skipper.begin(self._epoch)
+        self._watch.restart()
+        return control
+
+    def _fetch(self, batches: Iterator[Any], count: int, _: Any) -> tuple[list[Any], None]:
+        """None stands for a batch that was dropped unfetched. One of those has to do for each earlier epoch."""
+        if self._epoch < self._start.epoch:
+            parts = [*batches, None][-1:] if not self._read else []
+        else:
+            parts = [None] * min(count, max(self._dropped - self._read, 0))
+            parts += itertools.islice(batches, count - len(parts))
+        if parts and self._parts:
+            raise DataFault("This release of Transformers lets a step span two epochs. Install a later one.")
+        self._parts, self._read = self._parts or parts, self._read + len(parts)
+        if parts[-1:] != [None] and not self._watch.is_unchanged():
+            self._changed.update(map(name_of, self._watch.changed_variables()))
+        return parts, None
+
+    def _end_step(self, args: Any, state: Any, control: Any) -> Any:
+        """If an epoch's last step has fewer parts, one is repeated, so that the leaves stay."""
+        parts, self._parts, most = self._parts, [], args.gradient_accumulation_steps
+        if (self._epoch, self._read) <= (self._start.epoch, self._start.batches):
+            self._put(None)
+        else:
+            batch = {"parts": parts + parts[:1] * (most - len(parts)), "changed": "\n".join(sorted(self._changed))}
+            batch |= {"present": np.ones(len(parts), np.int32)} if most > 1 else {}
+            batch["epoch"] = torch.tensor(state.epoch, dtype=torch.float64)
+            self._put(Item(batch, (self._steps_before, self._skipper.spot(self._read))))
+        if parts[-1] is not None:
+            self._watch.restart()
+        return control
