@@ -96,7 +96,7 @@ def assert_matches(job, trainer):
     totals = Totals()
     for n in range(whole.length):
         results = jax.jit(evaluation.evaluate)(got.tensors, whole.batch(n))
-        totals.add({name: np.asarray(x) for name, x in named_leaves(results).items()}, whole.examples[n])
+        totals.add({name: np.asarray(x) for name, x in named_leaves(results).items()}, 1)
     trainer.train()
     for ours, theirs in zip(got.metrics, trainer.state.log_history[:-1], strict=True):
         assert ours.keys() == theirs.keys() - {"step"}

@@ -82,6 +82,7 @@ class RecordedRun:
                             self._prepare_batches(shapes, check)
                     with self._adapting(), self._replay:
                         of_callbacks = self.recorder.before_callbacks
+                        self._note_passed(shapes)
                         self.recorder.begin()
                         rewinding.require_same(made := made or self.recorder.made, self.recorder.made)
                         is_done = self._record(shapes)
@@ -131,11 +132,14 @@ class RecordedRun:
         for snapshot in snapshots:
             snapshot.restore()
 
+    def _note_passed(self, shapes: Sequence[Batches]) -> None:
+        for batches in (*shapes, *(each for _, each in self.evaluations.values())):
+            leaves = leaves_of(batches.first).items()
+            self.recorder.session.passed += [leaf for name, leaf in leaves if name not in batches.arrays]
+
     def _record(self, shapes: Sequence[Batches]) -> bool:
         """Returns False if it has found that more has to be in the state."""
         recorder, self.phases = self.recorder, list[Phase]()
-        for batches in (*shapes, *(each for _, each in self.evaluations.values())):
-            recorder.session.passed += [x for name, x in leaves_of(batches.first).items() if name not in batches.arrays]
         snapshots = [Snapshot(self.roots())]
         self.start = Phase(shapes[0], recorder.made, recorder.moment(), {})
         """The run before its first step."""

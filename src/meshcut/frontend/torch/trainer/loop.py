@@ -8,18 +8,24 @@ import itertools
 import queue
 import threading
 from collections.abc import Callable, Iterator
+from functools import cached_property
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 import torch
 
+from meshcut.data.cursor import Form
 from meshcut.data.loops import Item, Loop, Start
+from meshcut.data.records import count_rows, hash_record
 from meshcut.data.seeding import Generators
 from meshcut.data.skipping import Skipper, Spot
 from meshcut.errors import DataFault
 from meshcut.frontend.torch.recording.watch import Watch
 from meshcut.frontend.torch.trainer.sharing import Sharing, name_of
+
+_PLAIN_SAMPLERS = ("SequentialSampler", "RandomSampler", "SeedableRandomSampler", "_InfiniteConstantSampler")
+"""Their order is the same for any batch size."""
 
 
 class Loaders:
@@ -48,12 +54,54 @@ class TrainersLoop(Loop):
     def parts(self, batch: Any) -> list[Any]:
         return parts_of(batch)
 
+    @cached_property
+    def form(self) -> Form:
+        """A place counts rows. It holds for another batch size only if as many rows are then the same examples."""
+        args, loader = self._loaders().trainer.args, self._loaders().training
+        size, loader = args.train_batch_size, getattr(loader, "base_dataloader", loader)
+        rows, sampler = count_rows(self.first()["parts"][0]), getattr(loader.batch_sampler, "sampler", None)
+        is_stream = isinstance(loader.dataset, torch.utils.data.IterableDataset)
+        is_plain = type(sampler).__name__ in _PLAIN_SAMPLERS and not loader.batch_sampler.drop_last
+        is_plain = is_plain and not rows % size and not (is_stream and loader.num_workers > 1)
+        order = [args.seed, args.data_seed or 0, 0 if is_stream else len(loader.dataset)]
+        order += [rows // size] if is_plain else [size, loader.num_workers * is_stream]
+        return Form(0, 1, hash_record(order), batch_size=size)
+
+    def rest(self, batch: Any, rows: int) -> Any:
+        ends = list(itertools.accumulate(map(count_rows, parts := parts_of(batch))))
+        if rows not in ends:
+            raise DataFault(
+                "The run's place lies inside one of the trainer's batches. Choose a batch size that divides the "
+                "examples so far, or move the place with --place."
+            )
+        return batch | _with_parts(parts[ends.index(rows) + 1 :], len(batch["parts"]))
+
     def loop(self, start: Start) -> Iterator[Item | None]:
-        items = queue.Queue[Item | BaseException | None](1)
-        threading.Thread(target=_IdleTraining(self._loaders(), start.mark, items.put).run, daemon=True).start()
+        """The trainer's loop calls back, so it needs a thread. That runs only while an item is awaited."""
+        require_fork(start)
+        items, turns = queue.SimpleQueue[Item | BaseException | None](), threading.Semaphore(0)
+
+        def put(item: Any) -> None:
+            items.put(item)
+            turns.acquire()
+
+        threading.Thread(target=_IdleTraining(self._loaders(), start.mark, put).run, daemon=True).start()
         while not isinstance(item := items.get(), BaseException):
             yield item
+            turns.release()
         raise item
+
+
+def require_fork(start: Start) -> None:
+    """Refuses data that could be read only in this process, whose trainer has to stay as it is."""
+    if not start.is_in_a_fork:
+        raise DataFault("A trainer's data is read in a fork, so it may not use JAX, and its batches must be picklable.")
+
+
+def _with_parts(parts: list[Any], most: int) -> dict[str, Any]:
+    """If an epoch's last step has fewer parts, one is repeated, so that the leaves stay."""
+    present = {"present": np.ones(len(parts), np.int32)} if most > 1 else {}
+    return {"parts": parts + parts[:1] * (most - len(parts))} | present
 
 
 def parts_of(batch: Any) -> list[Any]:
@@ -118,19 +166,18 @@ class _IdleTraining:
             raise DataFault("This release of Transformers lets a step span two epochs. Install a later one.")
         self._parts, self._read = self._parts or parts, self._read + len(parts)
         if parts[-1:] != [None] and not self._watch.is_unchanged():
-            self._changed.update(map(name_of, self._watch.changed_variables()))
+            found = self._watch.changed_variables()
+            self._changed.update(name_of(each) for each in found if each.key != "current_gradient_accumulation_steps")
         return parts, None
 
     def _end_step(self, args: Any, state: Any, control: Any) -> Any:
-        """If an epoch's last step has fewer parts, one is repeated, so that the leaves stay."""
-        parts, self._parts, most = self._parts, [], args.gradient_accumulation_steps
+        parts, self._parts = self._parts, []
         if (self._epoch, self._read) <= (self._start.epoch, self._start.batches):
             self._put(None)
         else:
-            batch = {"parts": parts + parts[:1] * (most - len(parts)), "changed": "\n".join(sorted(self._changed))}
-            batch |= {"present": np.ones(len(parts), np.int32)} if most > 1 else {}
+            batch = _with_parts(parts, args.gradient_accumulation_steps) | {"changed": "\n".join(sorted(self._changed))}
             batch["epoch"] = torch.tensor(state.epoch, dtype=torch.float64)
-            self._put(Item(batch, (self._steps_before, self._skipper.spot(self._read))))
+            self._put(Item(batch, lambda: [self._steps_before, list(self._skipper.spot(self._read))]))
         if parts[-1] is not None:
             self._watch.restart()
         return control

@@ -9,6 +9,7 @@ The data may hold the trainer or the model, which the step does change. wall.py 
 """
 
 import contextlib
+import math
 from collections.abc import Callable, Iterator
 from functools import cached_property
 from types import ModuleType
@@ -16,11 +17,16 @@ from typing import Any
 
 import torch
 
+from meshcut.frontend.torch import private
+from meshcut.frontend.torch.batches.delivery import leaves_of
 from meshcut.frontend.torch.recording.watch import Watch
 from meshcut.frontend.torch.state.heap import Place, Snapshot, is_same
 from meshcut.frontend.torch.state.holders import UNWALKED, attributes, has_users_code
 from meshcut.frontend.torch.state.overlay import Overlay, wired
+from meshcut.frontend.torch.symbolic import values
+from meshcut.frontend.torch.symbolic.dtypes import tensor_of
 from meshcut.frontend.torch.symbolic.refusals import Crossing
+from meshcut.frontend.torch.symbolic.tensors import TracedTensor, contents_of
 from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
 from meshcut.project.own_code import is_users_file
 
@@ -36,9 +42,9 @@ _REMEDY = "Have each side work the value out from `state.global_step` or from `s
 class _Reached(Snapshot):
     """What a trainer's data reaches, short of some objects."""
 
-    def __init__(self, roots: dict[str, Any], is_apart: Callable[[Any], bool]) -> None:
+    def __init__(self, roots: dict[str, Any], is_apart: Callable[[Any], bool], most: float = _MOST_ITEMS) -> None:
         self._is_apart = is_apart
-        super().__init__(roots, most_items=_MOST_ITEMS)
+        super().__init__(roots, most_items=most)
 
     def _look_into(self, walk: Any, visit: Any) -> Any:
         thing = visit.found.thing
@@ -49,6 +55,31 @@ class _Reached(Snapshot):
         else:
             is_apart = str(type(thing).__module__).startswith(_APART) or isinstance(thing, torch.optim.Optimizer)
         return visit.found if is_apart or self._is_apart(thing) else super()._look_into(walk, visit)
+
+
+def with_real_data(trainer: Any) -> Any:
+    """Gives their elements to the tensors in the data of a trainer that has been made in a recording."""
+
+    def is_apart(thing: Any) -> bool:
+        is_long = type(thing) in (list, tuple) and len(thing) > _MOST_ITEMS
+        has_none = is_long and not any(map(torch.is_tensor, leaves_of(thing[0]).values()))
+        return has_none or isinstance(thing, torch.nn.Module)
+
+    data, real = {name: getattr(trainer, name, None) for name in _DATA}, {}
+    owned = {id(x) for x in trainer.model.state_dict(keep_vars=True).values()} if trainer.model is not None else set()
+    for path, tensor in _Reached(data, lambda x: x is trainer or is_apart(x), math.inf).tensors.items():
+        if isinstance(tensor, TracedTensor) and id(tensor) not in owned and not tensor.requires_grad:
+            if (
+                contents := contents_of(tensor.clone(memory_format=torch.contiguous_format))
+            ) and contents.value.is_known:
+                array = values.contents(contents.value)
+                with private.without_modes(), private.without_function_modes():
+                    real[id(tensor)] = copy = tensor_of(array).to(tensor.dtype)
+                    if path.endswith("._epoch"):  # A stream of Hugging Face's tells its workers in this way.
+                        copy.share_memory_()  # type: ignore[no-untyped-call]
+    if real:
+        _Reached(data | {"trainer": trainer}, is_apart, math.inf).replace(real)
+    return trainer
 
 
 def name_of(place: Place) -> str:

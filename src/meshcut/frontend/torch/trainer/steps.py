@@ -11,6 +11,7 @@ import inspect
 import linecache
 import sys
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from numbers import Real
 from types import SimpleNamespace
 from typing import Any
@@ -34,8 +35,10 @@ from meshcut.frontend.torch.tracing.replay import Replay
 from meshcut.frontend.torch.tracing.selection import EXPECTED_TESTS
 from meshcut.frontend.torch.tracing.session import EAGER
 from meshcut.frontend.torch.trainer.arguments import library_class, refuse_what_is_not_honoured, run_options
-from meshcut.frontend.torch.trainer.loop import Loaders, TrainersLoop, TrainersSet, parts_of
+from meshcut.frontend.torch.trainer.loop import Loaders, TrainersLoop, parts_of
 from meshcut.frontend.torch.trainer.published import PublishedWeights
+from meshcut.frontend.torch.trainer.sets import TrainersSet
+from meshcut.frontend.torch.trainer.sharing import with_real_data
 from meshcut.job import Job
 from meshcut.job.user_code import user_code
 from meshcut.metrics.combining import Mean
@@ -57,8 +60,7 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
     Raises:
         BadInput: It names every argument, callback and overridden method that a run would not honour.
     """
-    create = trainer if callable(trainer) else lambda: trainer
-    given, seed = _without_weights(create) if callable(trainer) else (trainer, torch.initial_seed())
+    given, seed = _without_weights(trainer) if callable(trainer) else (trainer, torch.initial_seed())
     known = library_class(given)
     refuse_what_is_not_honoured(given)
     FOR_ANY_BATCH.add(file := inspect.getfile(known))
@@ -68,12 +70,14 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
     with user_code("asking the trainer for its data", remedy="Correct this so that trainer.train() runs."):
         first = Loaders(given, copy.copy(generators))
         _, steps_an_epoch, *_, steps = given.set_initial_training_values(given.args, first.training)
-    published, made, scheduling = PublishedWeights(), SimpleNamespace(loaders=first), SimpleNamespace()
+    published, made, scheduling = PublishedWeights(), SimpleNamespace(), SimpleNamespace()
+    data = SimpleNamespace(loaders=first)
 
     def make() -> tuple[torch.nn.Module, torch.optim.Optimizer]:
-        made.trainer = own = create()
+        made.trainer = own = with_real_data(trainer()) if callable(trainer) else trainer
         with private.without_modes(), private.without_function_modes():
-            made.loaders = first if own is given else Loaders(own, copy.copy(generators))
+            made.loaders = data.loaders = first if own is given else Loaders(own, copy.copy(generators))
+        data.loader = made.loaders.training  # The wall looks for the step's tensors in what the batches come from.
         model = _prepare(made.loaders, published)
         scheduling.scheduler = own.lr_scheduler
         return model, own.optimizer
@@ -86,12 +90,14 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
         with made.loaders.sharing.guarding("The evaluation"), _in_one_chunk():
             return _evaluate(made.trainer, batch)
 
-    loop = TrainersLoop(lambda: made.loaders)
-    evaluations = {name: TrainersSet(evaluate, loop, name=name) for name in first.sets} | options.pop("evaluations", {})
+    loaders = partial(getattr, data, "loaders")
+    evaluations = {name: TrainersSet(evaluate, loaders, name=name) for name in first.sets}
+    evaluations |= options.pop("evaluations", {})
     tokenizer = given.processing_class or getattr(given.data_collator, "tokenizer", None)
     options = {"tokenizer": tokenizer, "evaluations": evaluations, **options}
     defaults = run_options(given.args, steps, steps_an_epoch)
-    return job(mesh, make, step, as_feed(loop), lambda _: scheduling.scheduler, run_options=defaults, **options)
+    batches = as_feed(TrainersLoop(loaders))
+    return job(mesh, make, step, batches, lambda _: scheduling.scheduler, run_options=defaults, **options)
 
 
 def _without_weights(create: Callable[[], Any]) -> tuple[Any, int]:
@@ -99,7 +105,7 @@ def _without_weights(create: Callable[[], Any]) -> tuple[Any, int]:
     replay, namespaces = Replay(jax.eval_shape(jax.random.key, 0)), [getattr(create, "__globals__", {})]
     making = user_code("making the trainer", EAGER)
     with jax.core.eval_context(), replay, loading_lazily(replay, namespaces), with_any_device_map(), making:
-        return create(), torch.initial_seed()
+        return with_real_data(create()), torch.initial_seed()
 
 
 class _HasBegun(BaseException):
