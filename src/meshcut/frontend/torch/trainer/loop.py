@@ -114,7 +114,7 @@ class _IdleTraining:
 
     def __init__(self, loaders: Loaders, mark: Any, put: Callable[[Any], None]) -> None:
         self._loaders, self._trainer, self._put = loaders, loaders.trainer, put
-        self._first_step, spot = mark or (0, ())
+        self._first_step, spot = mark or (0, Spot())
         """The count of steps with which the marked epoch begins."""
         self._start = Spot(*spot)
         self._skipper, self._watch = Skipper(loaders.training, self._start), Watch(loaders.sharing.reached())

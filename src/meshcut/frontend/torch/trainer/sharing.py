@@ -76,7 +76,7 @@ def with_real_data(trainer: Any) -> Any:
                 with private.without_modes(), private.without_function_modes():
                     real[id(tensor)] = copy = tensor_of(array).to(tensor.dtype)
                     if path.endswith("._epoch"):  # A stream of Hugging Face's tells its workers in this way.
-                        copy.share_memory_()  # type: ignore[no-untyped-call]
+                        copy.share_memory_()
     if real:
         _Reached(data | {"trainer": trainer}, is_apart, math.inf).replace(real)
     return trainer
