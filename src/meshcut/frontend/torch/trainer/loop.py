@@ -3,6 +3,7 @@
 A step gets its *parts*, which are the batches for which the loop would call `training_step`.
 """
 
+import copy
 import gc
 import itertools
 import queue
@@ -15,8 +16,9 @@ from typing import Any
 import numpy as np
 import torch
 
-from meshcut.data.cursor import Form
+from meshcut.data.cursor import Form, Place
 from meshcut.data.loops import Item, Loop, Start
+from meshcut.data.one_pass import OnePass
 from meshcut.data.records import count_rows, hash_record
 from meshcut.data.seeding import Generators
 from meshcut.data.skipping import Skipper, Spot
@@ -48,7 +50,7 @@ class TrainersLoop(Loop):
     follows_runs_seed = False
 
     def __init__(self, loaders: Callable[[], Loaders]) -> None:
-        self._loaders = loaders
+        self._loaders, self._rows = loaders, dict[int, int]()
         super().__init__()
 
     def parts(self, batch: Any) -> list[Any]:
@@ -66,6 +68,14 @@ class TrainersLoop(Loop):
         order = [args.seed, args.data_seed or 0, 0 if is_stream else len(loader.dataset)]
         order += [rows // size] if is_plain else [size, loader.num_workers * is_stream]
         return Form(0, 1, hash_record(order), batch_size=size)
+
+    def place_of_old(self, place: Place, form: Form) -> Place:
+        """Release 0.3.0 counted a trainer's steps, and over a stream only those of the pass."""
+        steps = place.step if form.lanes else place.passes * form.size + place.taken
+        if steps not in self._rows:
+            batches = itertools.islice(OnePass(copy.copy(self)), steps)
+            self._rows[steps] = sum(count_rows(part) for batch in batches for part in parts_of(batch))
+        return Place(place.step, taken=self._rows[steps], digest=None)
 
     def rest(self, batch: Any, rows: int) -> Any:
         ends = list(itertools.accumulate(map(count_rows, parts := parts_of(batch))))
