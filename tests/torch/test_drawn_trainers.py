@@ -8,6 +8,9 @@ torch = pytest.importorskip("torch")
 
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
+from meshcut.data.forks import Fork  # noqa: E402
+from meshcut.data.items import Start  # noqa: E402
+from meshcut.data.reading import feed_of  # noqa: E402
 from tests.torch import drawn_trainers  # noqa: E402
 from tests.torch.drawn_exports import offline_in  # noqa: E402
 from tests.torch.eager_loop import initial_state, relative_error, translated  # noqa: E402
@@ -43,3 +46,19 @@ def test_a_step_that_shares_a_variable_with_the_loop_is_refused_before_it_is_tak
     job = job_of("list", 8, {trait, *["made by a function"] * by_function}, {})
     with pytest.raises(BadInput, match=r"`.*(shift|should_training_stop|calls|log_history|parts|offset)`"):
         initial_state(job)
+
+
+@pytest.mark.parametrize("data", ["by epoch", "stream"])
+def test_a_late_resume_fetches_no_earlier_batch(data):
+    trainer = drawn_trainers.create(data, 200, set(), {"max_steps": 130})
+    (loop,) = feed_of(meshcut.torch.from_trainer({"data": 1}, trainer).batch).sources_of("data")
+
+    def read(mark, count):
+        items = filter(None, loop.loop(Start(mark=mark)))
+        fork = Fork(lambda: ((str(x.batch["parts"]), x.mark(), trainer.data_collator.calls) for x in items))
+        return [fork.take() for _ in range(count)]
+
+    whole = read(None, 130)
+    rest = read(whole[124][1], 5)
+    assert [each[0] for each in rest] == [each[0] for each in whole[125:]]
+    assert rest[-1][2] < 25 < 260 <= whole[-1][2]

@@ -15,14 +15,19 @@ import numpy as np
 import pytest
 
 torch = pytest.importorskip("torch")
+import datasets  # noqa: E402
 import peft  # noqa: E402
 import transformers as hf  # noqa: E402
+from safetensors.numpy import load_file  # noqa: E402
 
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
+from meshcut.data.cursor import Form, Place  # noqa: E402
+from meshcut.data.reader import carried_over  # noqa: E402
+from meshcut.data.reading import feed_of  # noqa: E402
 from meshcut.job import named_leaves  # noqa: E402
 from meshcut.metrics.combining import Totals  # noqa: E402
-from tests.torch import trainers  # noqa: E402
+from tests.torch import drawn_trainers, trainers  # noqa: E402
 from tests.torch.drawn_exports import offline_in  # noqa: E402
 from tests.torch.eager_loop import initial_state, relative_error, translated  # noqa: E402
 from tests.torch.trainers import classifier, dpo, plain, sft  # noqa: E402
@@ -91,12 +96,7 @@ def test_a_run_matches_the_trainers_own(name):
 def assert_matches(job, trainer):
     got = translated(job, initial_state(job), job.run_options["steps"])
     assert not job.frontend.model_folder().refusal
-    evaluation = job.evaluations["eval"]
-    whole = evaluation.batches
-    totals = Totals()
-    for n in range(whole.length):
-        results = jax.jit(evaluation.evaluate)(got.tensors, whole.batch(n))
-        totals.add({name: np.asarray(x) for name, x in named_leaves(results).items()}, 1)
+    results = evaluated(job, got.tensors)
     trainer.train()
     for ours, theirs in zip(got.metrics, trainer.state.log_history[:-1], strict=True):
         assert ours.keys() == theirs.keys() - {"step"}
@@ -105,9 +105,9 @@ def assert_matches(job, trainer):
     prefix = "params/model." if getattr(trainer, "ref_model", None) else "params/"
     for leaf, tensor in trainer.model.named_parameters():
         assert relative_error(got.tensors[prefix + leaf], tensor.detach()) < 1e-3, leaf
-    evaluated = trainer.evaluate()
-    for metric, ours in totals.result().items():
-        assert ours == pytest.approx(evaluated[f"eval_{metric}"], rel=1e-3, abs=1e-5), metric
+    wanted = trainer.evaluate()
+    for metric, ours in results.items():
+        assert ours == pytest.approx(wanted[f"eval_{metric}"], rel=1e-3, abs=1e-5), metric
 
 
 def test_a_function_makes_a_trainer_whose_weights_are_never_in_memory():
@@ -224,6 +224,87 @@ def test_a_published_model_whose_batch_norms_have_counted_trains():
     trainer.train()
     losses = [each["metrics"]["loss"] for each in events if each["event"] == "step"]
     assert losses == pytest.approx([each["loss"] for each in trainer.state.log_history[:-1]], rel=1e-3)
+
+
+def evaluated(job, state):
+    evaluation, totals = job.evaluations["eval"], Totals()
+    for n in range(evaluation.batches.length):
+        results = jax.jit(evaluation.evaluate)(state, evaluation.batches.batch(n))
+        totals.add({name: np.asarray(x) for name, x in named_leaves(results).items()}, 1)
+    return totals.result()
+
+
+@pytest.mark.parametrize(("kind", "is_stream"), [(hf.Trainer, True), (hf.Seq2SeqTrainer, False)])
+def test_an_evaluation_weighs_its_batches_as_the_trainer_does_and_skips_one_without_labels(kind, is_stream):
+    rows = [drawn_trainers.row(n) | ({"labels": -100} if 4 <= n < 8 else {}) for n in range(9)]
+    held_out = datasets.Dataset.from_list(rows)
+    arguments = hf.Seq2SeqTrainingArguments(**trainers.USUAL | {"gradient_accumulation_steps": 1})
+    trainer = kind(drawn_trainers.Small(), arguments, None, rows, held_out.to_iterable_dataset() if is_stream else rows)
+    job = meshcut.torch.from_trainer({"data": 1}, trainer)
+    assert evaluated(job, initial_state(job))["loss"] == pytest.approx(trainer.evaluate()["eval_loss"], rel=1e-5)
+
+
+def test_a_part_without_labels_is_logged_as_the_trainer_logs_it():
+    rows = [drawn_trainers.row(n) | ({"labels": -100} if n % 2 else {}) for n in range(8)]
+    arguments = hf.TrainingArguments(**trainers.USUAL | {"per_device_train_batch_size": 1})
+    assert_logs_alike(hf.Trainer(drawn_trainers.Small(), arguments, None, rows), "loss")
+
+
+@pytest.mark.parametrize("strategy", ["eval_strategy", "save_strategy"])
+def test_a_streams_epochs_cannot_be_scheduled(strategy):
+    trainer = plain(**{strategy: "epoch"})
+    trainer.train_dataset = trainer.train_dataset.to_iterable_dataset()
+    with pytest.raises(BadInput, match=f"{strategy}='epoch' for a stream"):
+        meshcut.torch.from_trainer({"data": 1}, trainer)
+
+
+class Counting(torch.nn.Module):
+    """With SGD at a rate of 1, each weight counts how often its example has been trained on."""
+
+    def __init__(self):
+        super().__init__()
+        self.counts = torch.nn.Parameter(torch.zeros(24))
+
+    def forward(self, ids, labels=None):
+        return {"loss": -self.counts[ids].sum()}
+
+
+def counting(dataset, size, **more):
+    plainly = {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant", "warmup_steps": 0}
+    plainly |= {"max_grad_norm": 0.0, "weight_decay": 0.0, "gradient_accumulation_steps": 1, "max_steps": 12}
+    arguments = hf.TrainingArguments(**trainers.USUAL | plainly | {"per_device_train_batch_size": size} | more)
+    return meshcut.torch.from_trainer({"data": 1}, hf.Trainer(Counting(), arguments, train_dataset=dataset))
+
+
+@pytest.mark.processes
+def test_a_resume_with_another_batch_size_goes_on_with_the_next_example():
+    rows = [{"ids": n} for n in range(24)]
+    meshcut.train(counting(rows, 2), steps=4, run_dir="run")
+    meshcut.train(counting(rows, 4), steps=8, run_dir="run", allow_change=["program", "data"])
+    meshcut.export("run", "out.safetensors")
+    assert load_file("out.safetensors")["params/counts"].tolist() == [1] * 24
+
+
+def test_a_place_that_counted_steps_becomes_one_that_counts_examples():
+    job = counting([{"ids": n} for n in range(7)], 2, gradient_accumulation_steps=3)
+    (loop,) = feed_of(job.batch).sources_of("data")
+    for place, form in [(Place(3, taken=3), Form(12)), (Place(3, passes=1, taken=1), Form(lanes=1))]:
+        assert carried_over("data", place, form, loop) == Place(3, taken=7 + 6, digest=None)
+
+
+class Filtered(torch.utils.data.IterableDataset):
+    def __len__(self):
+        return 24
+
+    def __iter__(self):
+        return ({"ids": n} for n in range(0, 24, 2))
+
+
+def test_the_data_ends_where_the_trainers_loop_does():
+    job = counting(Filtered(), 2, max_steps=-1, num_train_epochs=1)
+    assert job.batch(5)["parts/0/ids"].tolist() == [20, 22]
+    with pytest.raises(BadInput, match="ends after 6 steps"):
+        job.batch(6)
 
 
 class Saving(hf.Trainer):

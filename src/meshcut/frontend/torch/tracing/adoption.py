@@ -1,17 +1,19 @@
 """Takes in a model's real tensors, such as those of a model that was created before `make` was called."""
 
 import operator
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils.weak import WeakTensorKeyDictionary
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.state.heap import Snapshot
-from meshcut.frontend.torch.state.shared_memory import SharedMemory
+from meshcut.frontend.torch.state.holders import bytes_of
+from meshcut.frontend.torch.state.shared_memory import SharedMemory, has_bytes
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.tracing.loading import MOST_CONSTANT_BYTES
 from meshcut.frontend.torch.tracing.session import Session
@@ -34,12 +36,14 @@ def real_tensors(session: Session, written: Collection[str]) -> dict[str, torch.
     if on_meta := [path for path, tensor in found.items() if tensor.is_meta and id(tensor) in own]:
         raise BadInput(f"{on_meta[0]} is on the meta device. Leave out the device, since make() allocates nothing.")
     found = {path: tensor for path, tensor in found.items() if not tensor.is_meta}
-    users = Counter(x.untyped_storage().data_ptr() for x in reached.values() if x.layout == torch.strided and x.numel())
+    users = defaultdict(list)
+    for each in (x for x in reached.values() if x.layout == torch.strided and x.numel()):
+        users[each.untyped_storage().data_ptr()].append(each)
     advice = "Create and load the whole model inside make()."
     for path, tensor in found.items():
         if torch.nn.parameter.is_lazy(tensor):
             raise BadInput(f"{path} belongs to a lazy module, which has no shape yet. Spell out its sizes.")
-        if tensor.numel() and users[tensor.untyped_storage().data_ptr()] > 1:
+        if any(_overlap(tensor, each) for each in users[tensor.untyped_storage().data_ptr()] if each is not tensor):
             raise BadInput(f"{path} shares its memory with another tensor that was made outside make(). {advice}")
     if (size := sum(each.nbytes for each in found.values() if each not in FIRST_VALUES)) > MOST_CONSTANT_BYTES:
         raise BadInput(
@@ -49,14 +53,22 @@ def real_tensors(session: Session, written: Collection[str]) -> dict[str, torch.
     return found
 
 
+def _overlap(one: torch.Tensor, other: torch.Tensor) -> bool:
+    """Loading may leave weights as the parts of one array."""
+    return not (has_bytes(one) and has_bytes(other)) or np.shares_memory(bytes_of(one), bytes_of(other))
+
+
 def adopt(session: Session, written: Collection[str], memory: SharedMemory) -> dict[str, torch.Tensor]:
-    """Puts a traced copy of each real tensor of the model in every place that holds it, and returns the real ones."""
+    """Puts a traced copy of each real tensor of the model in every place that holds it.
+
+    It returns the real ones that the copies begin from.
+    """
     twins: dict[int, Any] = {}
     trained = {id(x) for each in session.optimizers for group in each.param_groups for x in group["params"]}
     for path, tensor in (real := real_tensors(session, written)).items():
         if tensor.grad is not None:
             raise BadInput(f"{path} was made outside make(), and has a gradient. Create it inside make().")
-        twin = FIRST_VALUES.pop(tensor, tensor).detach().clone()
+        twin = FIRST_VALUES.get(tensor, tensor).detach().clone()
         if isinstance(tensor, torch.nn.Parameter):
             twin = torch.nn.Parameter(twin, tensor.requires_grad)
         for name in (each for each in private.TENSOR_HOOKS if getattr(tensor, each)):
@@ -70,7 +82,7 @@ def adopt(session: Session, written: Collection[str], memory: SharedMemory) -> d
         _replace(session.snapshot({"twins": [*twins.values()]}), twins)
         if left := real_tensors(session, written):
             raise BadInput(f"{next(iter(left))} was made outside make(). Create and load the whole model inside it.")
-    return real
+    return {path: tensor for path, tensor in real.items() if FIRST_VALUES.pop(tensor, None) is None}
 
 
 def _replace(reached: Snapshot, twins: dict[int, Any]) -> None:

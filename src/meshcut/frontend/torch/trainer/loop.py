@@ -15,6 +15,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils.data import IterableDataset
 
 from meshcut.data.cursor import Form, Place
 from meshcut.data.loops import Item, Loop, Start
@@ -62,7 +63,7 @@ class TrainersLoop(Loop):
         args, loader = self._loaders().trainer.args, self._loaders().training
         size, loader = args.train_batch_size, getattr(loader, "base_dataloader", loader)
         rows, sampler = count_rows(self.first()["parts"][0]), getattr(loader.batch_sampler, "sampler", None)
-        is_stream = isinstance(loader.dataset, torch.utils.data.IterableDataset)
+        is_stream = isinstance(loader.dataset, IterableDataset)
         is_plain = type(sampler).__name__ in _PLAIN_SAMPLERS and not loader.batch_sampler.drop_last
         is_plain = is_plain and not rows % size and not (is_stream and loader.num_workers > 1)
         order = [args.seed, args.data_seed or 0, 0 if is_stream else len(loader.dataset)]
@@ -168,7 +169,8 @@ class _IdleTraining:
     def _fetch(self, batches: Iterator[Any], count: int, _: Any) -> tuple[list[Any], None]:
         """None stands for a batch that was dropped unfetched. One of those has to do for each earlier epoch."""
         if self._epoch < self._start.epoch:
-            parts = [*batches, None][-1:] if not self._read else []
+            is_stream = isinstance(self._loaders.training.dataset, IterableDataset)
+            parts = [] if self._read else [None] if is_stream else [*batches, None]  # A sampler runs as ever.
         else:
             parts = [None] * min(count, max(self._dropped - self._read, 0))
             parts += itertools.islice(batches, count - len(parts))
