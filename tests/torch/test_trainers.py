@@ -286,10 +286,19 @@ def test_a_resume_with_another_batch_size_goes_on_with_the_next_example():
 
 
 def test_a_place_that_counted_steps_becomes_one_that_counts_examples():
-    job = counting([{"ids": n} for n in range(7)], 2, gradient_accumulation_steps=3)
-    (loop,) = feed_of(job.batch).sources_of("data")
-    for place, form in [(Place(3, taken=3), Form(12)), (Place(3, passes=1, taken=1), Form(lanes=1))]:
-        assert carried_over("data", place, form, loop) == Place(3, taken=7 + 6, digest=None)
+    def carried(dataset, place, form, **more):
+        (loop,) = feed_of(counting(dataset, 2, gradient_accumulation_steps=3, **more).batch).sources_of("data")
+        return carried_over("data", place, form, loop).taken
+
+    table = datasets.Dataset.from_list([{"ids": n, "length": n} for n in range(7)])
+    grouped = {"train_sampling_strategy": "group_by_length", "remove_unused_columns": False}
+    assert carried(table, Place(3, taken=3), Form(12)) == 7 + 6
+    assert carried(table, Place(4, taken=4), Form(12), **grouped) == 7 + 7
+    assert carried(table.to_iterable_dataset(), Place(1, taken=1), Form(lanes=1)) == 6
+    with pytest.raises(BadInput, match="another order .* --place data=7 "):
+        carried(table, Place(3, taken=3), Form(12), **grouped)
+    with pytest.raises(BadInput, match="another order .* --place data=7 "):
+        carried(table.to_iterable_dataset(), Place(3, passes=1, taken=1), Form(lanes=1))
 
 
 class Filtered(torch.utils.data.IterableDataset):

@@ -6,6 +6,7 @@ A step gets its *parts*, which are the batches for which the loop would call `tr
 import copy
 import gc
 import itertools
+import math
 import queue
 import threading
 from collections.abc import Callable, Iterator
@@ -15,7 +16,7 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.utils.data import IterableDataset
+from torch.utils.data import BatchSampler, IterableDataset
 
 from meshcut.data.cursor import Form, Place
 from meshcut.data.loops import Item, Loop, Start
@@ -51,32 +52,54 @@ class TrainersLoop(Loop):
     follows_runs_seed = False
 
     def __init__(self, loaders: Callable[[], Loaders]) -> None:
-        self._loaders, self._rows = loaders, dict[int, int]()
+        self._loaders, self._rows = loaders, dict[int, tuple[int, int]]()
         super().__init__()
 
     def parts(self, batch: Any) -> list[Any]:
         return parts_of(batch)
 
+    @property
+    def _sampler(self) -> str:
+        batches = self._loaders().training.batch_sampler
+        return type(batches.sampler).__name__ if type(batches) is BatchSampler else ""
+
     @cached_property
     def form(self) -> Form:
         """A place counts rows. It holds for another batch size only if as many rows are then the same examples."""
         args, loader = self._loaders().trainer.args, self._loaders().training
-        size, loader = args.train_batch_size, getattr(loader, "base_dataloader", loader)
-        rows, sampler = count_rows(self.first()["parts"][0]), getattr(loader.batch_sampler, "sampler", None)
+        size, rows = args.train_batch_size, count_rows(self.first()["parts"][0])
         is_stream = isinstance(loader.dataset, IterableDataset)
-        is_plain = type(sampler).__name__ in _PLAIN_SAMPLERS and not loader.batch_sampler.drop_last
+        is_plain = self._sampler in _PLAIN_SAMPLERS and not loader.batch_sampler.drop_last
         is_plain = is_plain and not rows % size and not (is_stream and loader.num_workers > 1)
         order = [args.seed, args.data_seed or 0, 0 if is_stream else len(loader.dataset)]
         order += [rows // size] if is_plain else [size, loader.num_workers * is_stream]
         return Form(0, 1, hash_record(order), batch_size=size)
 
     def place_of_old(self, place: Place, form: Form) -> Place:
-        """Release 0.3.0 counted a trainer's steps, and over a stream only those of the pass."""
+        """Release 0.3.0 counted a trainer's steps. It had the trainer's order only for its default sampler."""
         steps = place.step if form.lanes else place.passes * form.size + place.taken
         if steps not in self._rows:
-            batches = itertools.islice(OnePass(copy.copy(self)), steps)
-            self._rows[steps] = sum(count_rows(part) for batch in batches for part in parts_of(batch))
-        return Place(place.step, taken=self._rows[steps], digest=None)
+            self._rows[steps] = self._rows_before(steps)
+        rows, of_earlier_epochs = self._rows[steps]
+        is_same = not place.passes if form.lanes else self._sampler in ("SequentialSampler", "SeedableRandomSampler")
+        if rows != of_earlier_epochs and not is_same:
+            raise DataFault(
+                "Release 0.3.0 had another order for this epoch than trainer.train() has, so the rest of it would "
+                f"repeat some examples and skip others. Give --place data={of_earlier_epochs} to begin the epoch "
+                "again, or let that release finish the epoch."
+            )
+        return Place(place.step, taken=rows, digest=None)
+
+    def _rows_before(self, steps: int) -> tuple[int, int]:
+        """Returns the rows of so many steps, and of the epochs that end among them."""
+        rows = of_earlier_epochs = epochs = 0
+        for step, batch in enumerate(itertools.islice(OnePass(copy.copy(self)), steps + 1)):
+            if math.ceil(batch["epoch"]) > epochs:
+                of_earlier_epochs, epochs = rows, math.ceil(batch["epoch"])
+            rows += sum(map(count_rows, parts_of(batch))) * (step < steps)
+            if step + 1 == steps and batch["epoch"] == epochs:  # The data may end here.
+                return rows, rows
+        return rows, of_earlier_epochs
 
     def rest(self, batch: Any, rows: int) -> Any:
         ends = list(itertools.accumulate(map(count_rows, parts := parts_of(batch))))
