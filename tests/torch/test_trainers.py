@@ -280,7 +280,7 @@ def counting(dataset, size, **more):
 def test_a_resume_with_another_batch_size_goes_on_with_the_next_example():
     rows = [{"ids": n} for n in range(24)]
     meshcut.train(counting(rows, 2), steps=4, run_dir="run")
-    meshcut.train(counting(rows, 4), steps=8, run_dir="run", allow_change=["program", "data"])
+    meshcut.train(counting(rows, 4), steps=8, run_dir="run", allow_changes={"program", "data"})
     meshcut.export("run", "out.safetensors")
     assert load_file("out.safetensors")["params/counts"].tolist() == [1] * 24
 
