@@ -8,9 +8,10 @@ torch = pytest.importorskip("torch")
 
 import meshcut.torch  # noqa: E402
 from meshcut import BadInput  # noqa: E402
+from meshcut.data.cursor import Cursor  # noqa: E402
 from meshcut.data.forks import Fork  # noqa: E402
 from meshcut.data.items import Start  # noqa: E402
-from meshcut.data.reading import feed_of  # noqa: E402
+from meshcut.data.reading import Reading, feed_of  # noqa: E402
 from tests.torch import drawn_trainers  # noqa: E402
 from tests.torch.drawn_exports import offline_in  # noqa: E402
 from tests.torch.eager_loop import initial_state, relative_error, translated  # noqa: E402
@@ -46,6 +47,8 @@ def test_a_step_that_shares_a_variable_with_the_loop_is_refused_before_it_is_tak
     job = job_of("list", 8, {trait, *["made by a function"] * by_function}, {})
     with pytest.raises(BadInput, match=r"`.*(shift|should_training_stop|calls|log_history|parts|offset)`"):
         initial_state(job)
+        with Reading(job.batch, Cursor()).batch(0):
+            job.batch(0)
 
 
 @pytest.mark.parametrize("data", ["by epoch", "stream"])

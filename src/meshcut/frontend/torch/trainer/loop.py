@@ -148,9 +148,9 @@ class _IdleTraining:
 
     def __init__(self, loaders: Loaders, mark: Any, put: Callable[[Any], None]) -> None:
         self._loaders, self._trainer, self._put = loaders, loaders.trainer, put
-        self._first_step, spot = mark or (0, Spot())
+        self._first_step: int = mark[0] if mark else 0
         """The count of steps with which the marked epoch begins."""
-        self._start = Spot(*spot)
+        self._start = Spot(*mark[1]) if mark else Spot()
         self._skipper, self._watch = Skipper(loaders.training, self._start), Watch(loaders.sharing.reached())
         self._epoch, self._dropped, self._read = -1, 0, 0
         self._parts: list[Any] = []
