@@ -2,7 +2,7 @@
 
 ## The problem
 
-Independent tests found 33 scripts in which `from_trainer` trained otherwise than `train()`, nearly all with exit code 0. They had four causes, and each imitated the library or guessed: epochs that were worked out by hand, weights that were swapped in two places, stand-ins for the data, and parts that were joined by the names of their classes.
+Independent tests wrote 33 scripts in which `from_trainer` trained otherwise than `train()`, nearly all with exit code 0. They had four causes, and each imitated the library or guessed: epochs that were worked out by hand, weights that were swapped in two places, stand-ins for the data, and parts that were joined by the names of their classes.
 
 ## The loop
 
@@ -28,9 +28,13 @@ Refusing every change that the data could reach was weighed. A `collate_fn` that
 
 ## What recording each part costs
 
-This is TRL's `SFTTrainer` with one tiny layer, two ragged rows a part and `pad_to_multiple_of=64`. Each figure is one run, four at a time on four cores.
+This is TRL's `SFTTrainer` with one tiny layer, two ragged rows a part and `pad_to_multiple_of=64`. Each figure is one run, four at a time on four cores of a busy machine.
 
-COSTS
+| | 4 parts, joined (0.3.0) | 4 parts | 16 parts, joined (0.3.0) | 16 parts |
+|---|--:|--:|--:|--:|
+| Seconds to the first step | 36 | 30 | 34 | 59 |
+| Seconds for a step with a new shape | 4 to 9 | 10 to 13 | 3 to 9 | 28 |
+| Shapes in 100 steps | 6 | 88 | 5 | 100 |
 
 So ragged rows with accumulation are right, but compile for nearly every step. A larger batch has neither cost.
 

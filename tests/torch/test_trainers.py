@@ -316,6 +316,18 @@ def test_the_data_ends_where_the_trainers_loop_does():
         job.batch(6)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only reading all the data would show where it ends.")
+def test_the_steps_of_a_trainer_are_those_that_its_data_has():
+    assert counting(Filtered(), 2, max_steps=-1, num_train_epochs=1).run_options["steps"] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A step is compiled for the widths of all its parts.")
+def test_ragged_parts_have_no_more_shapes_than_one_part_has():
+    rows = [{"ids": [n] * (1 + n % 2)} for n in range(24)]
+    job = counting(rows, 1, gradient_accumulation_steps=3)
+    assert len({tuple(leaf.shape for leaf in job.batch(n).values()) for n in range(8)}) <= 2
+
+
 class Saving(hf.Trainer):
     def save_model(self, *_):
         pass

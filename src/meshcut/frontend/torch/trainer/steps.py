@@ -165,7 +165,7 @@ def _take_step(loaders: Loaders, optimizer: Any, batch: Any) -> dict[str, Any]:
     optimizer.step()
     model.zero_grad()
     state.global_step += 1
-    state.epoch = batch["epoch"].item()
+    state.epoch = 0 * state.epoch + batch["epoch"].item()  # It is then saved, and no note says that it is left out.
     loss = torch.zeros(())
     for each in losses:  # A part with no labels has no finite loss. The trainer's filter would hide a divergence too.
         loss = loss + (torch.where(each.isfinite() | ~norm.isfinite(), each, loss) if _filters(trainer) else each)
