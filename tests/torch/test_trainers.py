@@ -295,9 +295,9 @@ def test_a_place_that_counted_steps_becomes_one_that_counts_examples():
     assert carried(table, Place(3, taken=3), Form(12)) == 7 + 6
     assert carried(table, Place(4, taken=4), Form(12), **grouped) == 7 + 7
     assert carried(table.to_iterable_dataset(), Place(1, taken=1), Form(lanes=1)) == 6
-    with pytest.raises(BadInput, match="another order .* --place data=7 "):
+    with pytest.raises(BadInput, match=r"another order .* --place data=7 "):
         carried(table, Place(3, taken=3), Form(12), **grouped)
-    with pytest.raises(BadInput, match="another order .* --place data=7 "):
+    with pytest.raises(BadInput, match=r"another order .* --place data=7 "):
         carried(table.to_iterable_dataset(), Place(3, passes=1, taken=1), Form(lanes=1))
 
 

@@ -68,15 +68,14 @@ def with_real_data(trainer: Any) -> Any:
     data, real = {name: getattr(trainer, name, None) for name in _DATA}, {}
     owned = {id(x) for x in trainer.model.state_dict(keep_vars=True).values()} if trainer.model is not None else set()
     for path, tensor in _Reached(data, lambda x: x is trainer or is_apart(x), math.inf).tensors.items():
-        if isinstance(tensor, TracedTensor) and id(tensor) not in owned and not tensor.requires_grad:
-            if (
-                contents := contents_of(tensor.clone(memory_format=torch.contiguous_format))
-            ) and contents.value.is_known:
-                array = values.contents(contents.value)
-                with private.without_modes(), private.without_function_modes():
-                    real[id(tensor)] = copy = tensor_of(array).to(tensor.dtype)
-                    if path.endswith("._epoch"):  # A stream of Hugging Face's tells its workers in this way.
-                        copy.share_memory_()
+        is_data = isinstance(tensor, TracedTensor) and id(tensor) not in owned and not tensor.requires_grad
+        contents = contents_of(tensor.clone(memory_format=torch.contiguous_format)) if is_data else None
+        if contents and contents.value.is_known:
+            array = values.contents(contents.value)
+            with private.without_modes(), private.without_function_modes():
+                real[id(tensor)] = copy = tensor_of(array).to(tensor.dtype)
+                if path.endswith("._epoch"):  # A stream of Hugging Face's tells its workers in this way.
+                    copy.share_memory_()
     if real:
         _Reached(data | {"trainer": trainer}, is_apart, math.inf).replace(real)
     return trainer
