@@ -267,6 +267,28 @@ def test_a_cancelled_job_commits_and_a_failed_one_is_not_requeued(slurm, tmp_pat
     assert "no such shard" in failing.output
 
 
+class Uncommitted(Exception):
+    """A job has ended without committing the steps that it had reported."""
+
+
+@pytest.mark.xfail(strict=True, raises=Uncommitted, reason="Slurm kills a cancelled job after KillWait.")
+def test_a_cancelled_job_with_a_long_save_commits(slurm, tmp_path, hurry):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, time\n"
+        "def replace(old, new, replace=os.replace):\n"
+        "    time.sleep(100 * os.path.basename(new).startswith('rank-'))\n"
+        "    replace(old, new)\n"
+        "os.replace = replace\n"
+    )
+    slurm.environment["PYTHONPATH"] = str(tmp_path)
+    flags = "--mesh", "data=1,model=1", "--set", f"hurry={hurry}", "--commit-every", 10**6
+    (job := Submitted(slurm, tmp_path / "run", *flags, steps=10**6)).await_event("step")
+    slurm.run("scancel", job.job)
+    job.await_end("CANCELLED")
+    if not open_log(job.run_dir).latest:
+        raise Uncommitted
+
+
 def test_a_coordinators_port_cannot_be_taken_as_it_starts(slurm, tmp_path):
     """Every process that is given the address tries to take it, before any of Meshcut's code runs there."""
     (tmp_path / "sitecustomize.py").write_text(
