@@ -1,4 +1,4 @@
-"""Shows the open bugs in which a fault or a step goes unreported. docs/limits.md describes each."""
+"""Shows the open bugs in which a fault or a step goes unreported, or a stop gives up. docs/limits.md describes each."""
 
 import os
 import signal
@@ -67,3 +67,21 @@ def test_an_open_runs_batch_that_never_arrives_aborts_the_step(tmp_path):
     finally:
         kill_all(family_of(loop))
         loop.wait()
+
+
+def test_a_stop_waits_for_a_new_coordinator_that_is_still_importing(tmp_path):
+    patch = f"""
+    import os, time
+    if os.path.exists({str(tmp_path / "slow")!r}):
+        time.sleep(20)
+    """
+    flags = "--commit-every", 1000, "--set", f"hurry={tmp_path / 'hurry'}"
+    prefix = in_service(tmp_path, "coordinator", patch)
+    with train(tmp_path / "run", *flags, mesh="data=1,model=1", prefix=prefix) as run:
+        eventually(lambda: len(run.events("step")) > 3)
+        (tmp_path / "slow").touch()
+        os.kill(run.pid("coordinator_started"), signal.SIGKILL)
+        eventually(lambda: "Starting another" in run.errors)
+        run.process.terminate()
+        shows(run.wait() == 1 and not run.events("commit"))
+        assert run.wait() == 143
