@@ -263,3 +263,14 @@ def test_forks_share_no_offset_of_an_open_file():
     with open(__file__, "rb", buffering=0) as file:
         stream = Stream(lambda *_: (np.int32(file.read(1)[0]) for _ in itertools.repeat(None, 500)))
         assert bytes(Run().train(lambda: Feed(stream, batch_size=4), 3, machines=2).rows()) == file.read(12)
+
+
+def test_a_fork_that_dies_with_a_shared_lock_spoils_no_later_one():
+    lock = multiprocessing.Lock()
+
+    def numbers(*_):
+        assert lock.acquire(block=False)  # Each fork keeps it, as one does that is killed.
+        return itertools.count()
+
+    assert Run().train(lambda: Feed(Stream(numbers), batch_size=4), 3, machines=2).rows() == list(range(12))
+    assert lock.acquire(block=False)

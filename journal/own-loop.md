@@ -1,0 +1,34 @@
+# Run the user's own loop, and prove each skip
+
+**The problem.** Up to 0.3.0, Meshcut took a `DataLoader` apart: it copied the sampler, had workers of its own, and rebuilt batches from rows. Each copy forgot something, and three releases in a row had silent wrong answers of that kind. Independent tests found 15 more.
+
+**The decision.** A source that can only be iterated is one generator over all its passes, which runs in a fresh fork. A `DataLoader`, a Grain pipeline, a `Stream`, a feed's rows, an evaluation and a trainer all have one. The imitation is deleted.
+
+## How a place is reached
+
+| Option | What happened |
+|---|---|
+| Always replay | It is right, but a resume after 38,400 images took 8.5 s in a trial, and that grows with the run. |
+| Skip only for types that provably remember nothing | The list is nearly empty. Those types are cheap to replay anyway. |
+| Skip, and compare 32 rows | A dataset whose memory shows later resumed wrongly, with no error. |
+| Skip, and have the recheck follow the whole run | It doubles the loading for ever, and a fault begins no recheck. |
+| **Skip, with a second fork that replays and then takes over** | Chosen. The extra loading ends once it has caught up, and it covers faults too. |
+
+A replay gets two seconds before anything is skipped, so short runs never skip. The log holds a commit from before the skip until the proof, by the recheck's own record. After a wrong skip the cursor says so, or the same command would fail for ever.
+
+A bookmark carries a hash of the earlier passes since the data last changed. Without it, a second fault could hide a wrong skip in an earlier pass.
+
+## Seeds
+
+Seeding each fetch makes a skip cheap and the number of workers irrelevant, but it is not what PyTorch does. So it is done only where no seed of the user's decides the draws. Elsewhere a bookmark has each worker's generators, about 10 kB each, and is taken less often.
+
+## What went wrong on the way
+
+- A fork has none of JAX's threads, so a stream that calls JAX waits for ever. The first detector looked for waits with no time limit, and missed JAX, which wakes every 0.2 s. Now two seconds in which a fork's threads only wait for each other move the loop into the process itself.
+- Hugging Face's streams and many users' datasets keep their epoch in shared memory, so a replay would have set the epoch of the training. Each fork copies such memory.
+- A loaded state can outlast its pass. After a skip, the next pass must begin as a fresh fork's does, or it waits for the proof.
+- A stream with a state that never starts over by itself worked in 0.3.0, which copied it for each pass. It is set back when it gives an empty pass.
+
+## Costs
+
+COSTS
