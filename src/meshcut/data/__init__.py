@@ -13,11 +13,13 @@ stacking.py           makes lazy leaves of records, and packing.py rows of docum
 resuming.py           decides where each source goes on, and calls.py what a plain function may still call
 old_places.py         defines what formats 2 and 3 stored, and converting.py makes a cursor of that
 adapters.py           chooses the source for a library's data, and for_jax.py gives a JAX job its batches
-loaders.py            reads a DataLoader, with samplers.py and workers.py, and loader_streams.py an iterable one
-map_style.py          seeds the examples of a dataset, with seeding.py
-passes.py             reads one pass of an iterable, and states.py encodes its state
+items.py              defines the loop of a stream, which runs.py runs and looping.py skips in and proves
+forks.py              runs a generator in a fork, with unsharing.py, and crossing.py pickles its items
+loops.py              defines a source of a library's own batches, and one_pass.py reads one for an evaluation
+loader_loop.py        is a DataLoader's loop, with skipping.py and collating.py, and loader_passes.py its first pass
+map_style.py          seeds the examples of a dataset, with seeding.py and kept_generators.py
+passes.py             iterates one pass of a dataset, and states.py encodes its state
 huggingface.py        prepares a Hugging Face stream, whose buffer shuffle_buffer.py can resume
-grain_batches.py      takes the rows of Grain's batches
 
 The names in __init__.pyi are imported on first use, because coordinators and agents must start without JAX.
 """

@@ -67,9 +67,8 @@ def is_map_style(given: Any) -> bool:
 
 def _of_loader(loader: Any, gives_batches: bool) -> Source:
     from meshcut.data.loader_loop import LoaderLoop
-    from meshcut.data.loaders import LoadedExamples
 
-    return (LoadedExamples if type(loader.dataset).__name__ == "_Steps" else LoaderLoop)(loader, gives_batches)
+    return LoaderLoop(loader, gives_batches)
 
 
 def _is_filtered(dataset: Any) -> bool:

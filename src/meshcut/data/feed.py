@@ -1,7 +1,6 @@
 """Defines `Feed`, which users import from meshcut.data."""
 
 import bisect
-import dataclasses
 import functools
 import itertools
 import math
@@ -172,7 +171,7 @@ class Feed:
             return self._part(draw, range(stage.batch_size), seed)
         size, is_same = stage.batch_size // self._parts, _is_same_everywhere(stage)
         samples = Records(size, lambda rows: [self._like(stage) for _ in rows], lambda: self._like(stage))
-        like = self._finished(stage, dataclasses.replace(samples, may_be_lazy=False))
+        like = self._finished(stage, samples)
 
         def part(number: int) -> Any:
             return self._part(draw, range(number * size, (number + 1) * size), seed)
@@ -188,7 +187,6 @@ class Feed:
             seed=hash_record([seed, draw.step, rows.start]),
             run_seed=draw.seed_of_first,
             positions=draw.positions and draw.positions[rows.start : rows.stop],
-            may_be_lazy=not self._transform and self._parts == 1,
         )
         return self._finished(draw.stage, records)
 

@@ -81,11 +81,15 @@ class Resumption:
         notes = []
         for name in self.next_sources:
             subject = "The data" if self._names == [UNNAMED] else f'"{name}"'
-            count = examples_before(cursor.sources[name]) if name in cursor.sources else 0
+            count = examples_before(self._carried_over(name, cursor.sources[name])) if name in cursor.sources else 0
             notes.append(f"{subject} {f'goes on with example {count:,}' if count else 'begins at its start'}.")
         if len(notes) > MOST_NOTES:
             notes[MOST_NOTES - 1 :] = [f"{len(notes) - MOST_NOTES + 1} more sources go on in the same way."]
         return notes
+
+    def _carried_over(self, name: str, standing: Standing) -> Standing:
+        is_old = was_taken_apart(standing.form, self.next_sources[name])
+        return self._answered(name, standing, "keep") if is_old else standing
 
     def _has_changed(self, name: str, cursor: Cursor) -> bool:
         standing = cursor.sources.get(name)

@@ -7,7 +7,7 @@ import functools
 import itertools
 import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
-from typing import Any, NamedTuple, Self
+from typing import Any, Self
 
 from meshcut.data.cursor import Form, Offset, Place
 from meshcut.data.items import END, Given, Item, Start
@@ -172,14 +172,6 @@ class Indexed(Source):
         seed, in_a_row = hash_record([0, int(step), 0]), positions if isinstance(positions, range) else None
         rest = self.same_everywhere, seed, self.seed_of_calls, in_a_row
         return self.assemble(Records(len(positions), load, lambda: self.like, *rest))
-
-
-class Opened(NamedTuple):
-    """One pass over one lane."""
-
-    records: Iterator[Any]
-    save: Callable[[], bytes] | None = None
-    """Returns the state from which the next record would come, or nothing if there is none."""
 
 
 class Streamed(Source):

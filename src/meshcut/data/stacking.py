@@ -31,8 +31,6 @@ class Records:
     run_seed: int = 0
     positions: range | None = None
     """Where the records lie in the order of an indexed source, if they all come from that, one after the other."""
-    may_be_lazy: bool = True
-    """Whether the batch may have lazy leaves. A transform needs real ones."""
 
     def __len__(self) -> int:
         return self.count
