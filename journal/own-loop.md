@@ -31,4 +31,4 @@ Seeding each fetch makes a skip cheap and the number of workers irrelevant, but 
 
 ## Costs
 
-COSTS
+The figures are in [the manual](../docs/figures.md#reading-data).
