@@ -21,6 +21,6 @@ and has nothing else to read. So it does the same in both. In the first it must 
 The witnesses that exist are the machines that led the run, stood by or submitted it. They note its commits in `~/.cache/meshcut/seen`. With a shared home folder, all of the user's machines have that note.
 
 Release 0.2.0 only warned there, and went on from the older step. That broke no-lost-commit where it could have been kept, and a warning is easily missed in a batch job. Now `train` and `export` exit with 1, as for any log that has lost
-commits. Whoever restores a backup on purpose names its step. `train --from-step` then drops the note, and an export changes nothing.
+commits. Whoever restores a backup on purpose names its step. `train --from-step` records its time in the log, which supersedes the earlier notes on every machine. An export changes nothing.
 
 `test_a_directory_that_is_put_back_from_a_backup_goes_on_only_from_a_named_step` shows it. The expected failure for another machine is gone, since it asked for what the two histories rule out.

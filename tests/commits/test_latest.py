@@ -41,7 +41,6 @@ def put_back(run_dir, witness):
     witness(storage)
     shutil.rmtree(run_dir / "log")
     shutil.copytree(backup, run_dir / "log")
-    return log.run_id
 
 
 def as_standby(storage):
@@ -60,12 +59,12 @@ def as_0_3_0(storage):
 
 
 @pytest.mark.parametrize("witness", [note_latest, as_standby, as_0_3_0])
-def test_a_backup_is_noticed_by_whoever_may_lead(witness, tmp_path, monkeypatch):
+def test_a_backup_is_noticed_by_whoever_may_lead_until_a_step_is_named(witness, tmp_path, monkeypatch):
     monkeypatch.setattr("meshcut.runtime.services.log_keeper.NOTE_PATIENCE_S", None)
-    run_id = put_back(run_dir := tmp_path / "run", witness)
+    put_back(run_dir := tmp_path / "run", witness)
     with pytest.raises(commits.Damaged, match=r"has committed step 2.*--step 1"):
         open_latest(commits.storage_of(run_dir), "--step")
-    last_seen.forget(run_dir, run_id)
+    commits.open_log(run_dir).begin_generation("a command on another machine", names_step=True)
     assert open_latest(commits.storage_of(run_dir), "--step").latest.step == 1
 
 

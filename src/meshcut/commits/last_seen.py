@@ -24,17 +24,25 @@ class Seen(msgspec.Struct, frozen=True):
     step: int = 0
     committed: int = 0
     """The log's `LogExtent.committed`, which unlike the step does not fall with `--from-step`."""
+    named_ms: int = 0
+    """Its `Head.named_ms`. A step that is named later, on any machine, supersedes the note."""
 
     @staticmethod
     def of(log: LogReader) -> "Seen":
         """Returns the latest commit of a log."""
-        return Seen(log.run_id, latest.step if (latest := log.retained.latest) else 0, log.extent.committed)
+        return Seen(
+            log.run_id, latest.step if (latest := log.retained.latest) else 0, log.extent.committed, log.head.named_ms
+        )
+
+    def is_beyond(self, other: "Seen") -> bool:
+        """Returns whether the other lacks this commit, and no user has accepted that."""
+        return (self.named_ms, self.committed) > (other.named_ms, other.committed)
 
 
 def remember(run_dir: str | Path, seen: Seen) -> None:
     """Notes a commit, if the user has a cache and it has no later one."""
     with contextlib.suppress(OSError):
-        if seen.committed > recall(run_dir, seen.run).committed:
+        if seen.is_beyond(recall(run_dir, seen.run)):
             write_cached(_paths(run_dir, seen.run)[0], msgspec.json.encode(seen))
 
 
@@ -43,17 +51,10 @@ def recall(run_dir: str | Path, run_id: str) -> Seen:
     return _find(run_dir, run_id)[0]
 
 
-def forget(run_dir: str | Path, run_id: str) -> None:
-    """Drops the note, once the user has named the step to go on from."""
-    with contextlib.suppress(OSError):
-        for path in _paths(run_dir, run_id):
-            path.unlink(missing_ok=True)
-
-
 def refuse_if_put_back(run_dir: str | Path, log: LogReader, flag: str) -> None:
     """Raises Damaged if this user has seen a later commit of this run, in this place, than the log now has."""
     seen, path = _find(run_dir, log.run_id)
-    if seen.committed > log.extent.committed and seen.committed > log.refreshed().extent.committed:  # It may train.
+    if seen.is_beyond(Seen.of(log)) and seen.is_beyond(Seen.of(log.refreshed())):  # The run may be training.
         raise Damaged(
             f"This run has committed step {seen.step}, and {run_dir} no longer has that commit. It may have been "
             "put back from an older backup. Look for a newer copy. To do without the later steps, give "

@@ -141,6 +141,8 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     """The latest `End`, unless a coordinator has taken the lead since."""
     gaps: tuple[tuple[Save, Save], ...] = ()
     """The last two commits, and the latest few pairs of commits between which a generation ended."""
+    named_ms: int = 0
+    """The Unix time at which a user last named the step to go on from, which accepts any loss before then."""
     roster_at: int | None = None
     restored_at: int | None = None
     """The entry with which the log went on when it was last restored from its copies. It counts as a rollback."""

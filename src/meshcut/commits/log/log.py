@@ -95,23 +95,24 @@ class CommitLog(LogReader):
                 raise self._fenced(successor.head)
 
     @property
-    def head(self) -> Head:
-        """The state of the log after its last entry."""
-        return self._head
-
-    @property
     def leads(self) -> bool:
         """Whether this object wrote the latest entry, even if it never heard that the write had landed."""
         return self._length > 0 and self._entry(self._length - 1).writer == self._writer
 
     @keeping_up
     def begin_generation(
-        self, leader: str, reason: str = "", back_to_step: int | None = None, leads: bool = True
+        self,
+        leader: str,
+        reason: str = "",
+        back_to_step: int | None = None,
+        leads: bool = True,
+        names_step: bool = False,
     ) -> int:
         """Begins a generation, which fences every earlier writer, and returns its number.
 
         It raises Fenced if another coordinator has begun one since this object last looked. With `back_to_step`, that
         step becomes the latest commit and the later ones are given up. Unless it `leads`, a recorded end stands.
+        `names_step` says that the user has given --from-step.
         """
 
         def entry() -> tuple[Head, Body]:
@@ -121,6 +122,7 @@ class CommitLog(LogReader):
                 generation = self._entry_store.first_generation()
             head = replace(self._head, generation=generation, leader=leader, run_id=run_id)
             head = replace(head, ended_at=None) if leads else head
+            head = heads.with_step_named(head, int(time.time() * 1000)) if names_step else head
             if back_to_step is not None:
                 head = replace(self._rolled_back(head, back_to_step), went_back_at=self._length)
             return head, NewGeneration(leader, reason, back_to_step, int(time.time() * 1000))

@@ -134,6 +134,11 @@ class LogReader(EntryCache):
         return heads.with_machines_of(head, replace(restored, proposed=head.proposed))
 
     @property
+    def head(self) -> Head:
+        """The state of the log after its last entry."""
+        return self._head
+
+    @property
     def generation(self) -> int:
         """The number of the latest generation, or 0 in an empty log."""
         return self._head.generation

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from meshcut.commits import last_seen
 from meshcut.commits.failures import BadCopy, Damaged, Unreachable
-from meshcut.commits.log import entries
+from meshcut.commits.log import entries, heads
 from meshcut.commits.log.local_copy import JUMP, PART_ENTRIES, KeepLog, era_of
 from meshcut.commits.log.log import CommitLog
 from meshcut.commits.records import LogExtent, Roster
@@ -66,7 +66,7 @@ def restore(storage: LocalDisks, survivors: Survivors, step: int | None = None) 
     log = require_certain(survivors, step)
     if log.extent.length > start:
         raise Unreachable(_RIVAL)
-    restored = survivors.entries | {start: _first_entry(log, start, survivors.heard)}
+    restored = survivors.entries | {start: _first_entry(log, start, survivors.heard, step is not None)}
     copies = {shown.machine: source for source, shown in survivors.shown.items() if shown.machine}
     with ThreadPoolExecutor(ASKED_AT_ONCE) as threads:
         list(threads.map(lambda source: _bring_up_to_date(survivors, source, restored), copies.values()))
@@ -99,13 +99,14 @@ def _bring_up_to_date(survivors: Survivors, source: Source, log: dict[int, bytes
         raise Unreachable(f"The copy of the commit log on {shown.machine} {fault}. Mend that, and try again.") from None
 
 
-def _first_entry(log: CommitLog, index: int, heard: list[str]) -> bytes:
+def _first_entry(log: CommitLog, index: int, heard: list[str], names_step: bool) -> bytes:
     """Returns the entry with which a restored log goes on. The machines that were not heard are known to be lost.
 
     Its generation is beyond the old log's. It also follows the clock, so that two restorations which know nothing of
     each other do not give two saves one name.
     """
-    generation = max(log.generation + JUMP, time.time_ns() // 10**6)
+    generation = max(log.generation + JUMP, now_ms := time.time_ns() // 10**6)
     head = replace(log.head, generation=generation, leader="", ended_at=None, roster_at=index, restored_at=index)
+    head = heads.with_step_named(head, now_ms) if names_step else head
     roster = Roster(tuple(machine for machine in log.roster.machines if machine.name in heard))
     return entries.encode_readable(entries.Entry(entries.FORMAT, index, secrets.token_hex(8), 0, head, roster))

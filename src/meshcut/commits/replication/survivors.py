@@ -116,7 +116,8 @@ class Survivors(LocalDisks):
             )
         if missing and not self.servers:
             return f"{ending} But they may be behind those of machines that have joined since."
-        if max(self.extent.committed, last_seen.recall(self.run_dir, self.run).committed) > log.extent.committed:
+        is_noted = last_seen.recall(self.run_dir, self.run).is_beyond(last_seen.Seen.of(log))
+        if is_noted or self.extent.committed > log.extent.committed:
             return f"{ending} But the run is known to have gone on since, on machines that are out of reach."
         return ""
 

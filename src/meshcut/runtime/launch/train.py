@@ -25,7 +25,7 @@ import msgspec
 from meshcut import commits, rpc
 from meshcut.backends.executable import Bundle
 from meshcut.backends.registry import check_devices, check_engine
-from meshcut.commits import last_seen, remembered_etcd
+from meshcut.commits import remembered_etcd
 from meshcut.commits.replication.sites import has_local_copies
 from meshcut.errors import BadInput, DoesNotFit, MeshcutError, no_refusals
 from meshcut.project.command import copied
@@ -450,8 +450,6 @@ def _record(
         prepared = prepare_run(training, cluster, source, reporter.note, reporter.until_commit)
     (storage := cluster.storage(training.run_dir)).claim(log.identity)
     keep_export_description(storage, prepared, reporter.note)
-    if training.from_step is not None:
-        last_seen.forget(training.run_dir, log.run_id)
     if changes := "; ".join(prepared.job_changes):
         reporter.note(f"The job has changed since the run's last command: {changes}.")
         reporter.record("job_changed", reason=changes)

@@ -365,7 +365,10 @@ class LogKeeper:
     async def _remember(self, log: s.LogState) -> None:
         """Notes a commit in the user's cache, unless that is stuck."""
         if self._remembering is None or self._remembering.done():
-            seen = last_seen.Seen(self._setup.welcome.identity.run, log.step or 0, log.retained.extent.committed)
+            named_ms = self._log.head.named_ms if self._log else 0
+            seen = last_seen.Seen(
+                self._setup.welcome.identity.run, log.step or 0, log.retained.extent.committed, named_ms
+            )
             remember = functools.partial(last_seen.remember, self._storage.run_dir, seen)
             self._remembering = asyncio.wrap_future(in_background(remember, "remember"))
             await asyncio.wait([self._remembering], timeout=CACHE_PATIENCE_S)
