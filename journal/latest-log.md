@@ -29,10 +29,15 @@ At first it was written every 0.25 s while machines arrived. By arithmetic, a st
 
 `commits/latest.py` has the verdict. The log in its place counts if no record knows of more: the notes beside the shards, etcd.json, hosts.json, the user's cache and the copies. Otherwise the copies count if they are beyond doubt.
 
+## What it costs
+
+Two workers and a spare on four cores of a busy machine committed each of 150 tiny steps. The median time for a commit was 45.4, 43.2 and 44.7 ms with 0.3.0, and 51.1, 50.2 and 47.2 ms now, in turn.
+The spare's copy is one more synced write on the same disk. Other changes since 0.3.0 are in those numbers too. Nothing has been measured on many machines.
+
 ## The simulator
 
 tests/simulation/log_worlds.py runs the real log, copier, verdict and restoration, with etcd as a dictionary. Each history loses etcd three times, with spares, partitions, emptied and returning disks, decay and killed restorations.
-CI plays 100 seeds, at about half a second each. Nine mistakes are planted, and each is found.
+CI plays 100 seeds, at about half a second each, and 300 more have passed once. Nine mistakes are planted, and each is found.
 
 It found one hole in the first version of this design. An old leader asked only the machines that it had no link to whether the log had been restored, and so missed those whose links had been refused.
 
