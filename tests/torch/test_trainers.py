@@ -328,6 +328,26 @@ def test_ragged_parts_have_no_more_shapes_than_one_part_has():
     assert len({tuple(leaf.shape for leaf in job.batch(n).values()) for n in range(8)}) <= 2
 
 
+def test_a_trainers_own_optimizer_and_scheduler_are_used_but_may_not_be_shared_with_its_data():
+    def create():
+        optimizer = torch.optim.Adam((model := drawn_trainers.Small()).parameters(), 0.1)
+        given = optimizer, torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+        arguments, rows = hf.TrainingArguments(**trainers.USUAL), [*map(drawn_trainers.row, range(8))]
+        return hf.Trainer(model, arguments, drawn_trainers.Collator(set()), rows, optimizers=given)
+
+    assert_logs_alike(create(), "loss")
+    trainer = create()
+    trainer.data_collator.scheduler = trainer.lr_scheduler
+    with pytest.raises(BadInput, match="holds its optimizer or its scheduler"):
+        initial_state(meshcut.torch.from_trainer({"data": 1}, trainer))
+
+
+def test_a_patch_of_the_librarys_loop_is_refused(monkeypatch):
+    monkeypatch.setattr(hf.Trainer, "_clip_grad_norm", lambda *_: None)
+    with pytest.raises(BadInput, match="its own _clip_grad_norm"):
+        counting([{"ids": 0}], 1)
+
+
 class Saving(hf.Trainer):
     def save_model(self, *_):
         pass

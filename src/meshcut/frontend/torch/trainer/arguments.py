@@ -120,7 +120,8 @@ def _of_callbacks(trainer: Any) -> Iterator[tuple[str, str]]:
 def _of_methods(trainer: Any) -> Iterator[tuple[str, str]]:
     known = library_class(trainer)
     for name, method in inspect.getmembers_static(known, inspect.isfunction):
-        is_patched = is_users_file(method.__code__.co_filename)
+        package = method.__globals__.get("__name__", "").partition(".")[0]
+        is_patched = package not in ("transformers", "trl") and is_users_file(method.__code__.co_filename)
         if name not in _CALLED.split() and (is_patched or inspect.getattr_static(trainer, name) is not method):
             yield f"its own {name}()", "A run does not call that. Move the code into compute_loss or training_step."
 

@@ -107,6 +107,10 @@ class Sharing:
     def _of_data_alone(self) -> tuple[Snapshot, Watch]:
         own = (self._trainer, self._trainer.args, self._trainer.lr_scheduler)
         found = self.reached(lambda thing: id(thing) in map(id, own) or isinstance(thing, torch.nn.Module))
+        if found.has(self._trainer.optimizer) or found.has(self._trainer.lr_scheduler):
+            raise Crossing(
+                f"The trainer's data holds its optimizer or its scheduler, but runs ahead of them.\n{_REMEDY}"
+            )
         return found, Watch(found)
 
     def _places_of(self, changed: str) -> list[Place]:
