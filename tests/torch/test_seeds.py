@@ -181,3 +181,10 @@ def test_a_step_may_draw_the_same_numbers_twice_and_leave_an_equal_generator_idl
     one, other = (torch.Generator().manual_seed(3) for _ in range(2))
     step = lambda *_: {"same": other and (rewound(one) == torch.randn(4, generator=one)).all()}
     assert translated(it := job(step=step), initial_state(it), 2).metrics[1]["same"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each step has a key of its own.")
+def test_the_last_draws_of_a_step_come_again_if_it_rewinds_them():
+    it = job(step=lambda *_: {"first": torch.randn(4), "last": rewound(torch.default_generator)})
+    one, two = translated(it, initial_state(it), 2).metrics
+    assert (one["last"] == two["first"]).all()
