@@ -1,5 +1,6 @@
 """No order of losses and returns takes a confirmed commit from a log in etcd, and each safeguard is needed for that."""
 
+import contextlib
 import functools
 import sqlite3
 
@@ -127,3 +128,13 @@ def test_a_restoration_names_the_kept_steps_that_no_copy_has(tmp_path):
     story.b.decay(log.head.milestone_at), story.b.decay(log.latest_at - 1)
     story.only(story.b)
     assert restoration.describe_restored(story.restore(story.b)).endswith("damaged: 10, 11")
+
+
+def test_a_row_whose_number_has_decayed_is_not_taken_for_a_restoration(tmp_path):
+    story = Story(tmp_path)
+    story.train(2, story.a, story.b)
+    with contextlib.closing(sqlite3.connect(story.b.path / local_copy.FILE_NAME)) as database, database:
+        database.execute("UPDATE entries SET at = at + (1 << 20) WHERE at = (SELECT max(at) FROM entries)")
+    (commit,) = story.train(1, story.a, story.b)
+    story.only(story.b)
+    assert story.restore(story.b).latest == commit

@@ -241,8 +241,10 @@ class _Tables:
             self._execute("REPLACE INTO facts VALUES (?, ?)", [name, value])
 
     def sealed(self, seen: LogExtent) -> int:
-        """The notes repeat a seal, in case the database has had to be deleted."""
-        return max(int(self.fact("sealed", 0)), era_of(self.last() + 1), era_of(seen.length))
+        """The notes repeat a seal, in case the database has had to be deleted. A row's number may have decayed."""
+        last = self.last()
+        has_jumped = last >= JUMP and entries.is_intact(self.read(last) or b"", last)
+        return max(int(self.fact("sealed", 0)), era_of(last + 1) * has_jumped, era_of(seen.length))
 
     def summary(self, seen: LogExtent) -> LogShown:
         files, has_caught_up = dict(self._execute("SELECT name, checksum FROM files")), not self.fact("behind", 0)
