@@ -8,6 +8,6 @@
 
 **Fix.** Only the manual has changed. The reproduction asks that the feed wait instead, and still fails. That would part a feed's batch numbers from the steps, on which its schedules, the declared shapes, the loaders' reading ahead and the chains of stored runs all rest.
 
-**Test.** `test_a_given_batch_uses_up_none` in `tests/known_issues/test_open_runs.py`, an expected failure.
+**Test.** `test_a_given_batch_uses_up_none` in `tests/known_issues/test_open_data_order.py`, an expected failure.
 
 **Cost.** None.

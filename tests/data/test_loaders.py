@@ -15,6 +15,7 @@ from meshcut.data.adapters import source_of_batches
 from meshcut.data.feed import Feed
 from meshcut.data.for_jax import as_batch_function
 from meshcut.data.items import END
+from meshcut.data.looping import Home
 from meshcut.data.reader import Reader
 from meshcut.data.rows import Rows
 from meshcut.data.schedules import as_feed
@@ -381,6 +382,13 @@ def test_a_collator_that_needs_this_process_runs_here(collate):
     with_jax([1, 2]).block_until_ready()
     run, own = Run().train(job_of(loader), 8).train(job_of(loader), 18), loader()
     assert run.rows() == [each for _ in range(3) for batch in own for each in np.asarray(batch).tolist()]
+
+
+def test_it_has_the_batches_there_that_it_has_in_a_fork(monkeypatch):
+    build = job_of(LOADERS["generator"])
+    forked = Run(3).train(build, 15)
+    monkeypatch.setattr(LoaderLoop, "home", Home.HERE)
+    assert_equal(Run(3).train(build, 8).train(build, 15).batches, forked.batches)
 
 
 class OwnGenerator(Noisy):

@@ -13,6 +13,7 @@ import pytest
 
 import meshcut
 from meshcut.commits import open_log
+from meshcut.data.runs import Run
 from meshcut.deploy.slurm.allocation import SubmittedRun
 from meshcut.report.status import run_status
 from meshcut.rpc import Address, Secret
@@ -138,7 +139,7 @@ class Numbers:
             yield np.arange(first, first + self.size, dtype=np.int32) + (first == self.changed)
 
 
-def test_a_job_that_its_caller_serves_is_audited_and_keeps_its_place(tmp_path):
+def test_a_job_that_its_caller_serves_is_audited_and_keeps_its_place(tmp_path, monkeypatch):
     def run(steps, numbers, **options):
         step = lambda total, x: (total + x.sum(), {"sum": total + x.sum()})  # noqa: E731
         job = meshcut.Job({"d": 1}, lambda key: 0, meshcut.data.Stream(numbers), step)
@@ -146,7 +147,9 @@ def test_a_job_that_its_caller_serves_is_audited_and_keeps_its_place(tmp_path):
 
     run(10, Numbers(4))
     assert run(50, Numbers(6), allow_changes=frozenset({"program", "data"})) == sum(range(40 + 40 * 6))
-    assert run(150, Numbers(6)) == sum(range(40 + 140 * 6))
+    taken, take = [], Run.take  # The stream is read in forks, so its batches are counted as they come from there.
+    monkeypatch.setattr(Run, "take", lambda self, on_progress: taken.append(None) or take(self, on_progress))
+    assert run(150, Numbers(6)) == sum(range(40 + 140 * 6)) and 150 <= len(taken) < 400
     with pytest.raises(meshcut.MeshcutError, match="does not give the records that the run has read"):
         run(151, Numbers(6, changed=600))
     assert open_log(tmp_path).latest.step == 150

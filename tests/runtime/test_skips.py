@@ -4,11 +4,16 @@ import os
 import signal
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
 import meshcut
 from meshcut.commits import open_log
+from meshcut.data.looping import StreamChanged
+from meshcut.runtime.protocol.coordinator.rechecking import Rechecking
+from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.recheck import RecheckRequest
 from tests.runtime.commands import eventually, train
 
 JOB = """
@@ -90,6 +95,17 @@ def test_so_is_that_of_a_batch_loader_which_replaces_another(start, tmp_path):
         os.kill(pid, signal.SIGKILL)
         gate.unlink()
         assert_is_refused_and_goes_on(run, start, tmp_path)
+
+
+def test_a_later_loader_that_cannot_reach_an_unproven_place_fails_the_recheck_too():
+    asked = []
+    rechecking = Rechecking(RecheckRequest(generation=1), Mock(ask=asked.append, has=lambda kind: False), [])
+    fault = Fault(Cause.DATA, str(StreamChanged("data")), 0)
+    rechecking.hear_fault(fault)
+    assert not rechecking.failure
+    rechecking.follow_skips(is_unproven=True, committed=60, is_trained=False)
+    rechecking.hear_fault(fault)
+    assert rechecking.failure and len(asked) == 1
 
 
 def test_a_right_skip_holds_its_commit_only_until_it_is_proved(start, tmp_path):

@@ -22,7 +22,8 @@ PLACE_BYTES, PLACES_A_SOURCE = 64, 2
 _BOOKMARK_BYTES = 20
 
 
-DISPROVED = "is read from its start, it does not give the records that the run has had"
+OTHER_RECORDS = "does not give the records that the run has"
+DISPROVED = f"is read from its start, it {OTHER_RECORDS} had"
 """These words mark the failure of a skip's proof, on its way to the log."""
 
 

@@ -26,7 +26,7 @@ from meshcut.data.kept_generators import kept_by
 from meshcut.data.loops import Loop
 from meshcut.data.passes import FirstState, is_huggingface_stream, known_shuffles, parts_of_loader
 from meshcut.data.records import detached, hash_record
-from meshcut.data.seeding import mixed, seed_apart
+from meshcut.data.seeding import mixed, seed_apart, seeded
 from meshcut.data.skipping import Skipper, Spot
 from meshcut.data.sources import Streamed, forget_source
 from meshcut.data.stacking import Records, stacked
@@ -137,7 +137,8 @@ class LoaderLoop(Loop):
             if has_state and epoch == spot.epoch and spot.state:
                 loader.load_state_dict(states.decode(spot.state))
                 count = spot.batches
-            for batch in self._first_state.pass_over(loader, may_rewind=epoch > 0 and not count):
+            batches = _with_seeded_fetches(loader, seed, epoch) if is_seeded and not skipper else loader
+            for batch in self._first_state.pass_over(batches, may_rewind=epoch > 0 and not count):
                 count += 1
                 if (epoch, count) <= spot[:2]:
                     yield None, None
@@ -240,6 +241,19 @@ def is_plain(loader: Any) -> bool:
 def _has_own(loader: Any, method: str) -> bool:
     pytorchs = getattr(torch_data.DataLoader, method)
     return getattr(type(loader), method, pytorchs) is not pytorchs
+
+
+def _with_seeded_fetches(loader: Any, seed: int, epoch: int) -> Iterator[Any]:
+    """Iterates a loader in this process with the seeds that it would have in a fork, which another process may use."""
+    batches, numbers = iter(loader), itertools.count(1)
+    if fetcher := getattr(batches, "_dataset_fetcher", None):
+
+        def fetch(indices: Any) -> Any:
+            with seeded(mixed(seed, epoch, next(numbers)), is_apart=True):
+                return type(fetcher).fetch(fetcher, indices)
+
+        fetcher.fetch = fetch
+    yield from batches
 
 
 def _spot_of(loader: Any, epoch: int, count: int) -> Spot:

@@ -25,7 +25,7 @@ from typing import Any, Protocol
 import msgspec
 
 from meshcut.data import states
-from meshcut.data.cursor import DISPROVED, Bookmark
+from meshcut.data.cursor import DISPROVED, OTHER_RECORDS, Bookmark
 from meshcut.data.forks import POLL_S, Died, NeedsThisProcess
 from meshcut.data.items import END, Aim, Anchor, Given, Looper, Position, Start, given_by
 from meshcut.data.placing import calling_block
@@ -77,7 +77,7 @@ class StreamChanged(DataFault):
         rule = "Each pass must give the same ones whenever it is read."
         advice = f"Put the data back, or say where it goes on, with --place {name}=keep, {name}=start or {name}=N."
         subject, advice = ("A Stream", "") if name == CALLED else (f'"{name}"', f" {advice}")
-        super().__init__(f"{subject} does not give the records that the run has read from it. {rule}{advice}")
+        super().__init__(f"{subject} {OTHER_RECORDS} read from it. {rule}{advice}")
 
 
 class Disproved(DataFault):

@@ -11,7 +11,7 @@ log holds a commit in the same way. If the run ends first, its batches are all r
 from msgspec.structs import replace
 
 from meshcut.commits.records import Recheck
-from meshcut.data.cursor import DISPROVED
+from meshcut.data.cursor import DISPROVED, OTHER_RECORDS
 from meshcut.job.recheck import ChainRecheck, Steps, describe_change
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
@@ -82,8 +82,9 @@ class Rechecking:
             self._hold()
 
     def hear_fault(self, fault: m.Fault) -> None:
-        """Ends the run if a loader has found that its skip has led to other batches."""
-        if self._request and DISPROVED in fault.reason and not self.failure:
+        """Ends the run if a loader has found that its own skip, or an earlier one, has led to other batches."""
+        is_wrong = DISPROVED in fault.reason or (self._is_unproven and OTHER_RECORDS in fault.reason)
+        if self._request and is_wrong and not self.failure:
             self.failure = explain_change(fault.reason, 0)
             self._hold(failure=fault.reason)
 

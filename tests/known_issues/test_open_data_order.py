@@ -1,0 +1,18 @@
+"""Shows the open bugs in which a run passes over some of its data. docs/limits.md describes each."""
+
+import numpy as np
+import pytest
+
+import meshcut
+from tests.known_issues.support import STILL_OPEN, shows
+
+pytestmark = pytest.mark.processes
+
+
+@STILL_OPEN
+def test_a_given_batch_uses_up_none_of_the_jobs_own(tmp_path):
+    feed = meshcut.data.Feed(np.arange(16, dtype=np.int32), batch_size=4)
+    job = meshcut.Job({"data": 1}, lambda key: 0, feed, lambda state, x: (state + 1, {"x": x}))
+    with meshcut.open(job, run_dir=tmp_path) as run:
+        run.step(np.int32([99] * 4))
+        shows(run.step()["x"].tolist() != [0, 1, 2, 3])
