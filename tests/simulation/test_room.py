@@ -195,6 +195,17 @@ def test_a_stop_gives_up_no_reported_step_for_an_evaluation_that_is_being_compil
         assert world.outcome(0).committed_step == last_step(world) >= 30
 
 
+def test_a_spare_saves_only_once_it_has_the_bases():
+    with Scripted(**THREE | {"hosts": 4}, periods=(1000,)) as world:
+        commit_more(world, 4)
+        bases = world.open_log().latest.bases
+        slow_down(world, 0, 1.0)
+        world.worker(2).machine.power_off()
+        run_until(world, lambda: world.events("resume"))
+        commit_more(world, 1)
+        assert bases and world.open_log().latest.bases == bases
+
+
 @pytest.mark.parametrize("copies", [None, 2])
 def test_a_save_that_waits_for_a_slow_deletion_is_no_stuck_step(copies, monkeypatch):
     with Scripted(**THREE | {"copies": copies}, step_deadline_s=5) as world:
