@@ -31,4 +31,16 @@ Seeding each fetch makes a skip cheap and the number of workers irrelevant, but 
 
 ## Costs
 
-The figures are in [the manual](../docs/figures.md#reading-data).
+`benchmarks/sources.py`, with 0.3.0 and this release in turn, as the median of three. The four cores were shared with a full CI, under a load of about 150, so the share of the library's own rate means more than the rate.
+
+| Examples a second, and that share | 0.3.0 | Own loop |
+|---|--:|--:|
+| Small tensors | 85,900 (0.42) | 34,100 (0.15) |
+| Images, no workers | 1,680 (0.77) | 2,040 (0.72) |
+| A tokenising collator, 3 workers | 13,600 (0.70) | 17,800 (0.78) |
+| A Hugging Face stream | 15,800 (0.48) | 6,200 (0.20) |
+| Grain | 17,300 (0.39) | 18,000 (0.38) |
+
+Cheap records pay the most. A batch of 64 small tensors takes 2.2 ms of processor time in the fork and 1.0 ms in the loader, against the library's 0.5 ms. For the stream those are 5.9, 4.3 and 2.5 ms. A fork takes about 25 ms to start.
+
+Every machine now loads whole batches. In the trial, one that needs an eighth of an image batch was four times slower. That was not measured again.

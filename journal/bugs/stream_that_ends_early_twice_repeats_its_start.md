@@ -6,7 +6,9 @@
 
 **Cause.** The second reading came at once, and the lengths of passes were not compared.
 
-**Fix.** The first pass that differs in length from the one before gets a replay from the start, which must agree. A quick pass of a stream that is not told its epoch also gets three tries in one process. A file that is away at every reading still cannot be seen.
+**Fix.** The first pass that differs in length from the one before gets a replay from the start, which must agree. A file that is away at every reading still cannot be seen.
+
+**The reproduction still fails, and is wrong under the new contract.** It keeps its outage in a list in memory, so its own loop gives 40, 40 and then 80 records in every fresh process, exactly as a curriculum does. Three tries in one process made it pass, and a later test then found that a stream which counts its epochs and grows got its third epoch as its first. So that was taken out. The test below takes real files away.
 
 **Test.** `test_a_pass_that_lacks_a_file_at_each_reading` in `tests/data/test_passes.py`.
 

@@ -1,9 +1,11 @@
 """Whatever its parts remember, a run has the batches of the library's own loop, through resumes and faults."""
 
+import contextlib
 import itertools
 import math
 import multiprocessing
 import random
+import threading
 
 import numpy as np
 import pytest
@@ -12,7 +14,8 @@ from meshcut.data import Feed, Stream, looping
 from meshcut.data.for_jax import as_batch_function
 from meshcut.data.reading import Reading
 from meshcut.data.schedules import as_feed
-from tests.support.feeds import Counted, Run, assert_equal
+from meshcut.errors import DataFault
+from tests.support.feeds import Counted, Run, assert_equal, only_skip
 
 torch = pytest.importorskip("torch")
 data = torch.utils.data
@@ -274,3 +277,59 @@ def test_a_fork_that_dies_with_a_shared_lock_spoils_no_later_one():
 
     assert Run().train(lambda: Feed(Stream(numbers), batch_size=4), 3, machines=2).rows() == list(range(12))
     assert lock.acquire(block=False)
+
+
+class Asking(data.Dataset):
+    def __init__(self, ask):
+        self.ask, self.generator = ask, np.random.default_rng(0)
+
+    def __len__(self):
+        return 12
+
+    def __getitem__(self, index):
+        return self.ask(index) + 100 * int(self.generator.integers(100))
+
+
+def assert_has_own_loop(make):
+    own = make()
+    wanted = [number for _ in range(3) for batch in own for number in batch.tolist()]
+    assert Run().train(build := lambda: as_batch_function(make()), 7).train(build, 9).rows() == wanted
+
+
+def test_a_dataset_with_an_open_connection_gets_its_own_answers():
+    near, far = multiprocessing.Pipe()
+
+    def echo():
+        with contextlib.suppress(EOFError):
+            while True:
+                far.send(far.recv())
+
+    threading.Thread(target=echo, daemon=True).start()
+    with near:
+        assert_has_own_loop(lambda: data.DataLoader(Asking(lambda index: near.send(index) or near.recv()), 4))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_so_does_one_over_a_managers_list():
+    with multiprocessing.get_context("fork").Manager() as manager:
+        numbers = manager.list(range(12))
+        assert_has_own_loop(lambda: data.DataLoader(Asking(numbers.__getitem__), 4))
+
+
+class KeepsItsIterator(data.DataLoader):
+    """Its sampler never ends, and an epoch is three of its batches."""
+
+    def __init__(self, **options):
+        super().__init__(Asking(int), batch_sampler=itertools.cycle([[0, 1], [2, 3], [4, 5], [6, 7]]), **options)
+        self.iterator = super().__iter__()
+
+    def __iter__(self):
+        return itertools.islice(self.iterator, 3)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_subclass_whose_epoch_is_not_its_samplers_is_replayed(monkeypatch):
+    only_skip(monkeypatch)
+    assert_has_own_loop(KeepsItsIterator)
+    with pytest.raises(DataFault, match="persistent_workers=True"):
+        as_batch_function(KeepsItsIterator(num_workers=1))

@@ -1,6 +1,5 @@
 """Where a pass over a stream ends."""
 
-import itertools
 import math
 
 import numpy as np
@@ -167,19 +166,25 @@ def test_passes_may_differ_in_their_lengths():
     assert Run().train(build, 13).train(build, 26).rows() == [*range(5), *range(6), *range(7), *range(8)]
 
 
-def test_a_reader_that_gets_through_at_its_third_try_is_read_whole():
-    tries = itertools.count()
-    stream = Stream(lambda *_: np.arange(40 if next(tries) < 2 else 80))
-    assert rows_of(Feed(stream, batch_size=4), 30) == [*range(80), *range(40)]
+@pytest.mark.parametrize("growth", [2, -1])
+def test_so_they_may_if_the_stream_counts_them_itself(growth):
+    class Curriculum:
+        epoch = 0
+
+        def __iter__(self):
+            self.epoch += 1
+            return iter(np.arange(6 + growth * self.epoch))
+
+    wanted = [number for epoch in range(1, 5) for number in range(6 + growth * epoch)]
+    assert Run().train(lambda: Feed(Stream(Curriculum()), batch_size=1), len(wanted)).rows() == wanted
 
 
-@pytest.mark.parametrize(("kind", "readings"), [(Reader, 2), (WithState, 1)])
-def test_only_the_first_of_equally_long_passes_is_read_again(kind, readings, tmp_path, monkeypatch):
+@pytest.mark.parametrize("kind", [Reader, WithState])
+def test_only_the_first_of_equally_long_passes_is_read_again(kind, tmp_path, monkeypatch):
     starts, start = [], looping.Looping._start
-    monkeypatch.setattr(looping, "_MOST_RETRIED_S", math.inf)
     monkeypatch.setattr(looping.Looping, "_start", lambda self, at, *more: starts.append(at) or start(self, at, *more))
     assert rows_of(Feed(Stream(kind(tmp_path)), batch_size=500), 7) == [*range(1000)] * 3 + [*range(500)]
-    assert [at.read > 800 for at in starts] == [False, *[kind.has_state] * readings]
+    assert [at.read > 800 for at in starts] == [False, kind.has_state]
 
 
 def test_a_stream_that_never_starts_over_by_itself_is_set_back():

@@ -5,6 +5,7 @@ import pytest
 
 import meshcut
 from tests.known_issues.support import STILL_OPEN, shows
+from tests.support.feeds import Run
 
 pytestmark = pytest.mark.processes
 
@@ -16,3 +17,15 @@ def test_a_given_batch_uses_up_none_of_the_jobs_own(tmp_path):
     with meshcut.open(job, run_dir=tmp_path) as run:
         run.step(np.int32([99] * 4))
         shows(run.step()["x"].tolist() != [0, 1, 2, 3])
+
+
+@STILL_OPEN
+def test_a_stream_outside_a_fork_begins_with_its_first_epoch():
+    class Growing:
+        epoch = 0
+
+        def __iter__(self):
+            self.epoch += 1
+            return (meshcut.data.Rows((1,), np.int32, lambda _, at=at: at) for at in range(2 + self.epoch))
+
+    shows(Run().train(lambda: meshcut.data.Stream(Growing()), 4).rows() != [0, 1, 2, 0])

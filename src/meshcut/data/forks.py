@@ -8,6 +8,7 @@ import contextlib
 import functools
 import gc
 import multiprocessing
+import multiprocessing.util
 import os
 import select
 import signal
@@ -52,7 +53,7 @@ class Died(MeshcutError):
 
 
 class NeedsThisProcess(Exception):
-    """A generator waits for threads that a fork lacks, such as JAX's, or has an item that cannot be pickled."""
+    """A generator needs threads or connections that a fork lacks, or has an item that cannot be pickled."""
 
 
 @contextlib.contextmanager
@@ -72,16 +73,21 @@ class Fork:
         self._socket, other = socket.socketpair()
         self._socket.settimeout(None)
         self._buffer, self._stuck = bytearray(), 0
-        _ends.add(self._socket)
+        # The fork finds its parent's connections closed. Most clients then make another, and any other writes to this.
+        self._trap, trapping = socket.socketpair()
+        self._trap.setblocking(False)
+        self._trap.shutdown(socket.SHUT_WR)
+        _ends.update([self._socket, self._trap])
         _flush_output()
         mask, parent = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS), os.getpid()
         try:
-            with other, warnings.catch_warnings():
+            with other, trapping, warnings.catch_warnings():
                 warnings.filterwarnings("ignore", r".*fork\(\)")  # JAX warns of every fork.
                 self.pid = os.fork()
                 if not self.pid:
-                    _serve(other, items, idle_s, parent)
+                    _serve(other, trapping, items, idle_s, parent)
             weakref.finalize(self, _dismiss, self._socket, self.pid, parent)
+            weakref.finalize(self, self._trap.close)
             with contextlib.suppress(OSError):
                 os.setpgid(self.pid, self.pid)
         finally:
@@ -102,6 +108,7 @@ class Fork:
             self._stuck = 0
             return True
         if patience_s >= POLL_S:
+            self._require_no_connection()
             self._require_alive()
             self._stuck = self._stuck + 1 if _waits_for_itself(self.pid) else 0
             if self._stuck * POLL_S >= _STUCK_S:
@@ -138,9 +145,16 @@ class Fork:
         while not self._poll.poll(1000 * POLL_S):
             self._require_alive()
         with contextlib.suppress(ConnectionError):
-            if received := receive():
+            received = receive()
+            self._require_no_connection()
+            if received:
                 return received
         raise Died
+
+    def _require_no_connection(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._trap.recv(1, socket.MSG_PEEK):
+                raise NeedsThisProcess
 
     def _require_alive(self) -> None:
         """Its workers keep the socket open."""
@@ -194,7 +208,11 @@ def _flush_output() -> None:
 
 
 def _serve(
-    sending: socket.socket, items: Callable[[], Generator[Any, None, None]], idle_s: float | None, parent: int
+    sending: socket.socket,
+    trap: socket.socket,
+    items: Callable[[], Generator[Any, None, None]],
+    idle_s: float | None,
+    parent: int,
 ) -> NoReturn:
     def send(parts: list[Any]) -> None:
         try:
@@ -207,6 +225,7 @@ def _serve(
         os.setpgid(0, 0)
         _thread.start_new_thread(_end_with, (parent, sending.fileno()))
         sending.settimeout(idle_s)
+        unsharing.divert_sockets(trap.fileno(), sending.fileno())
         _leave_parent()
         own, around = items(), _guard.get()
         while True:
@@ -253,6 +272,7 @@ def _leave_parent() -> None:
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS)
     vars(multiprocessing.current_process())["_config"]["daemon"] = False
+    multiprocessing.util._run_after_forkers()  # type: ignore[attr-defined]
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(1)  # OpenMP's threads are gone.
     unsharing.reopen_files()

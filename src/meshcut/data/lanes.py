@@ -58,7 +58,7 @@ class Lane(abc.ABC):
             self._open(place.passes)
             self._skip(place)
             return
-        may_remember = place.passes and source.home is Home.FORK and track.may_skip
+        may_remember = place.passes and source.home is not Home.ANYWHERE and track.may_skip
         ways = [*[(place.bookmark, True)] * bool(place.bookmark), (None, True), *[(None, False)] * bool(may_remember)]
         for way in ways:
             try:

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch.utils import data as torch_data
+from torch.utils.data.dataloader import _MultiProcessingDataLoaderIter
 
 from meshcut.data import states
 from meshcut.data.collating import Collating, own_collator
@@ -36,6 +37,7 @@ _FIRST_INDICES = 1 << 14
 """So many of a sampler's first indices tell its order from another."""
 _LONGEST_PASS = 1 << 40
 """An endless sampler may give `sys.maxsize` as its length."""
+_ACCELERATE = "accelerate.data_loader"
 NO_BATCH = "The DataLoader yields no batch. Check its dataset, its sampler and `drop_last`."
 
 
@@ -43,7 +45,7 @@ class LoaderLoop(Loop):
     """A loader's batches. Unless it `gives_batches`, they are left uncollated, and a Feed takes their rows."""
 
     def __init__(self, loader: Any, gives_batches: bool) -> None:
-        if type(loader).__module__ == "accelerate.data_loader":
+        if type(loader).__module__ == _ACCELERATE:
             if loader.skip_batches or sys.modules["accelerate"].PartialState().num_processes > 1:
                 raise DataFault(
                     "Accelerate's loader skips batches, or gives one process's share. Meshcut shares out each batch, "
@@ -56,6 +58,13 @@ class LoaderLoop(Loop):
             raise DataFault(
                 f"A Feed takes the examples of a loader, and a {type(loader).__name__} makes batches in its own "
                 "`__iter__`. Give a plain DataLoader, with any changes to its batches in `collate_fn`."
+            )
+        if any(
+            isinstance(x, _MultiProcessingDataLoaderIter) for name, x in vars(loader).items() if name != "_iterator"
+        ):
+            raise DataFault(
+                f"The {type(loader).__name__} has started its workers already, so its loop could not start over after "
+                "a failure. Give a DataLoader with persistent_workers=True."
             )
         self.is_indexed = not isinstance(loader.dataset, torch_data.IterableDataset)
         self.may_end_early = not self.is_indexed
@@ -125,7 +134,9 @@ class LoaderLoop(Loop):
         has_state = hasattr(loader, "load_state_dict") and _has_own(loader, "_get_iterator")  # As torchdata's has.
         skipper = None
         if start.is_in_a_fork:
-            skipper = Skipper(loader, Spot(spot.epoch) if has_state else spot, seed if is_seeded else None)
+            # A subclass's epoch need not be its sampler's, so it is replayed.
+            is_known = is_plain(loader.base_dataloader if type(loader).__module__ == _ACCELERATE else loader)
+            skipper = Skipper(loader, spot if is_known else Spot(), seed if is_seeded else None)
         for epoch in itertools.count():
             self.begin_epoch(loader, epoch, start)
             count = skipper.begin(epoch) if skipper else 0

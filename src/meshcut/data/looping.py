@@ -11,14 +11,13 @@ once a second reading ends there too, and the first pass that differs in length 
 import contextlib
 import enum
 import functools
-import itertools
 import logging
 import math
 import os
 import time
 import weakref
 import zlib
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -27,7 +26,7 @@ import msgspec
 from meshcut.data import states
 from meshcut.data.cursor import DISPROVED, OTHER_RECORDS, Bookmark
 from meshcut.data.forks import POLL_S, Died, NeedsThisProcess
-from meshcut.data.items import END, Aim, Anchor, Given, Looper, Position, Start, given_by
+from meshcut.data.items import END, Anchor, Given, Looper, Position, Start, given_by
 from meshcut.data.placing import calling_block
 from meshcut.data.runs import Run
 from meshcut.errors import DataFault
@@ -40,8 +39,6 @@ NICENESS = 5
 CALLED = "the Stream"
 """The name of one that a function calls."""
 _MOST_PROVERS = 3
-_RETRIES, _MOST_RETRIED_S = 2, 1.0
-"""A reader may get through at a later try. So a pass that is this quick to read gets some more, in one process."""
 _unproven: "weakref.WeakSet[Looping]" = weakref.WeakSet()
 os.register_at_fork(after_in_child=_unproven.clear)
 
@@ -51,7 +48,7 @@ class Home(enum.Enum):
 
     FORK = enum.auto()
     HERE = enum.auto()
-    """In this process, since it cannot run in a fork. Nothing can replay it there."""
+    """In this process, since it cannot run in a fork. Nothing can replay it beside itself there."""
     ANYWHERE = enum.auto()
     """In this process, since it remembers nothing and draws nothing."""
 
@@ -63,7 +60,6 @@ class Looped(Looper, Protocol):
     waited_s: float
     opened_by: object
     may_end_early: bool
-    repeats_itself: bool
 
     @property
     def has_one_iterator(self) -> bool: ...
@@ -122,7 +118,7 @@ class Looping:
     ) -> None:
         self._source, self._track = source, track
         self._reading = block.reading if (block := calling_block()) else ""
-        self._may_skip = may_skip = (may_skip and track.may_skip) or source.home is not Home.FORK
+        self._may_skip = may_skip = (may_skip and track.may_skip) or source.home is Home.ANYWHERE
         self._confirms_ends = confirms_ends and source.may_end_early
         saved = msgspec.msgpack.decode(zlib.decompress(bookmark.state), type=_Saved) if bookmark else _Saved()
         self._anchor = (passes, bookmark.read, bookmark.digest) if bookmark else (passes, 0, 0)
@@ -182,18 +178,18 @@ class Looping:
         assert self._run
         return self._run.take(self._track.on_progress)
 
-    def _start(self, at: Position, mark: bytes, retries: int = 0) -> Run:
+    def _start(self, at: Position, mark: bytes) -> Run:
         """Starts the loop at a position that it skips to. It gives nothing before the present one."""
         source, is_forked = self._source, self._source.home is Home.FORK
         start = self._track.start._replace(passes=at.passes, mark=states.decode(mark) if mark else None)
-        giving = functools.partial(_giving, source, start._replace(is_in_a_fork=is_forked), at, self._anchor, retries)
+        giving = functools.partial(given_by, source, start._replace(is_in_a_fork=is_forked), at, self._anchor)
         if source.home is Home.HERE:
             source.opened_by = self._token
         return Run(giving, self.at, is_forked, source.generators() if source.home is Home.HERE else None)
 
-    def _arrived(self, at: Position, mark: bytes, retries: int = 0) -> Run | None:
+    def _arrived(self, at: Position, mark: bytes) -> Run | None:
         """Returns a run that has come to the present position from an earlier one, if it has had the same records."""
-        run = self._start(at, mark, retries)
+        run = self._start(at, mark)
         is_same = at == self.at or run.take(self._track.on_progress).after.agrees_with(self.at)
         return run if is_same else None
 
@@ -214,8 +210,8 @@ class Looping:
                         self._run = run
                         return
             self._drop_prover()
-            is_here = self._source.home is not Home.FORK and self.at.passes
-            self._run = self._arrived(Position(self.at.passes, 0, 0, *self.at[3:]) if is_here else Position(), b"")
+            is_plain = self._source.home is Home.ANYWHERE and self.at.passes
+            self._run = self._arrived(Position(self.at.passes, 0, 0, *self.at[3:]) if is_plain else Position(), b"")
         except NeedsThisProcess:
             self._source.home = Home.HERE
             self._drop_prover()
@@ -224,20 +220,21 @@ class Looping:
             raise StreamChanged(self._track.name)
 
     def _read_again(self) -> Given | None:
-        """Returns the next record, if another reading of the pass goes on where this one has ended."""
-        is_forked, began = self._source.home is Home.FORK, time.monotonic()
-        starts = [*(self._starts[-2::-1] or self._starts), *[(Position(), b"")] * is_forked]
-        run, (at, mark) = None, starts[0]
-        for at, mark in dict.fromkeys(starts):
+        """Returns the next record, if another reading of the pass goes on where this one has ended.
+
+        A skip can confirm the end. But only a replay can show that it is early, since a pass may depend on the last.
+        """
+        is_forked = self._source.home is Home.FORK
+        starts = list(dict.fromkeys([*(self._starts[-2::-1] or self._starts), *[(Position(), b"")] * is_forked]))
+        run = None
+        for at, mark in starts:
             if self._has_varied and at.passes < self.at.passes:
                 return None  # It remembers its passes and differs in length, so each would need a replay of all.
-            with contextlib.suppress(Exception) if (at, mark) != starts[-1] else contextlib.nullcontext():
-                if run := self._arrived(at, mark):
+            is_last, run = (at, mark) == starts[-1], None
+            with contextlib.nullcontext() if is_last else contextlib.suppress(Exception):
+                run = self._arrived(at, mark)
+                if run and (not is_forked or run.peek(self._track.on_progress).record is END):
                     break
-        is_quick = is_forked and self._source.repeats_itself and time.monotonic() - began < _MOST_RETRIED_S
-        if is_quick and (not run or run.peek(self._track.on_progress).record is END):
-            at, mark = self._starts[0]
-            run = self._arrived(at, mark, _RETRIES) or run
         if not run:
             raise StreamChanged(self._track.name)
         given = run.take(self._track.on_progress)
@@ -245,11 +242,8 @@ class Looping:
             self._run = run
         if given.record is END:
             return None
-        logger.warning(
-            '"%s" has ended early, after %d records. A second reading goes on.', self._track.name, self.at.read
-        )
-        if is_forked and at[:2] != (0, 0) and not self._prover:
-            self._start_prover()
+        name, count = self._track.name, self.at.read
+        logger.warning('"%s" has ended early, after %d records. A second reading goes on.', name, count)
         return given
 
     def _after_a_pass(self, end: Position) -> None:
@@ -335,12 +329,3 @@ class Looping:
 def unproven_of(reading: str) -> list[Looping]:
     """Returns the loops of the reading with this key whose provers have yet to catch up."""
     return [each for each in list(_unproven) if each._reading == reading]
-
-
-def _giving(
-    source: Looper, start: Start, at: Position, anchor: Anchor, retries: int, aim: Aim
-) -> Generator[Given, None, None]:
-    for _ in range(retries):
-        for _item in itertools.takewhile(lambda item: not item or item.batch is not END, source.loop(start)):
-            aim.count()
-    yield from given_by(source, start, at, anchor, aim)

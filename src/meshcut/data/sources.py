@@ -185,8 +185,6 @@ class Streamed(Source):
     """Whether the rest of a batch in which its place lies is filled from the next, so that all keep their size."""
     may_end_early = True
     """Whether nothing but its own iterator says where a pass ends."""
-    repeats_itself = False
-    """Whether it is not told its pass, and so is meant to give the same records in each."""
     home = Home.FORK
     waited_s = 0.0
     """How long it has waited for replays."""

@@ -66,7 +66,6 @@ class Stream(Streamed):
 
             huggingface.require_lanes(data, self.lanes)
         self.may_be_ragged = is_huggingface_stream(data)
-        self.repeats_itself = not any(hasattr(data, name) for name in ("set_epoch", "load_state_dict"))
         if type(data) in (list, tuple, range, np.ndarray):
             self.home, self.may_end_early = Home.ANYWHERE, False
         self._first_state = FirstState(data)

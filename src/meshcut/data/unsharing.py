@@ -9,8 +9,8 @@ import re
 import stat
 from pathlib import Path
 
-_MOST_COPIED_BYTES = 1 << 20
-"""More shared memory than this holds examples, and not an epoch or a lock."""
+_MOST_COPIED_BYTES = 1 << 26
+"""More shared memory than this holds examples, and not an epoch, an order or a lock."""
 _OF_LIBRARIES = re.compile(rb"^(\w+)-(\w+) rw-s .*/(?:pym-|torch_\d|sem\.|psm_)[^/\n]*$", re.MULTILINE)
 """The lines of /proc/self/maps for the shared values and locks of `multiprocessing`, and PyTorch's shared tensors."""
 _MAP_FIXED = 0x10
@@ -25,6 +25,14 @@ def reopen_files() -> None:
                 os.lseek(own, offset, os.SEEK_SET)
                 os.dup2(own, number, os.get_inheritable(number))
                 os.close(own)
+
+
+def divert_sockets(to: int, own: int) -> None:
+    """Puts one socket in the place of all that are inherited but the fork's `own`. It then takes nobody's answers."""
+    for number in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if number > 2 and number not in (to, own) and stat.S_ISSOCK(os.fstat(number).st_mode):
+                os.dup2(to, number, inheritable=False)
 
 
 def copy_shared_memory() -> None:
