@@ -333,3 +333,17 @@ def test_a_subclass_whose_epoch_is_not_its_samplers_is_replayed(monkeypatch):
     assert_has_own_loop(KeepsItsIterator)
     with pytest.raises(DataFault, match="persistent_workers=True"):
         as_batch_function(KeepsItsIterator(num_workers=1))
+
+
+OVER_THE_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="So much memory is not copied.")
+
+
+@pytest.mark.parametrize("mebibytes", [2, pytest.param(65, marks=OVER_THE_LIMIT)])
+def test_forks_share_no_memory(mebibytes):
+    order = torch.zeros(mebibytes << 20, dtype=torch.int8).share_memory_()
+
+    def numbers(*_):
+        order[0] = 1
+        return itertools.count()
+
+    assert Stream(numbers).first() == 0 and order[0] == 0
