@@ -348,6 +348,25 @@ def test_a_patch_of_the_librarys_loop_is_refused(monkeypatch):
         counting([{"ids": 0}], 1)
 
 
+def test_a_collator_that_asks_for_the_models_mode_gets_the_trainers_answer_or_is_refused():
+    def create(**arguments):
+        model, rows = drawn_trainers.Small(), [*map(drawn_trainers.row, range(4))]
+        collate = lambda x: (batch := hf.default_data_collator(x)) | {"ids": batch["ids"] // (1 + model.training)}
+        return hf.Trainer(model, hf.TrainingArguments(**trainers.USUAL | arguments), collate, rows, rows)
+
+    job = meshcut.torch.from_trainer({"data": 1}, create())
+    assert evaluated(job, initial_state(job))["loss"] == pytest.approx(create().evaluate()["eval_loss"], rel=1e-5)
+    with pytest.raises(BadInput, match="reads the model's `training`"):
+        initial_state(meshcut.torch.from_trainer({"data": 1}, create(eval_strategy="steps")))
+
+
+def test_an_evaluations_collator_may_not_follow_the_steps():
+    trainer = drawn_trainers.create("list", 8, {"collator follows the steps"}, {})
+    trainer.eval_dataset = trainer.train_dataset
+    with pytest.raises(BadInput, match="An evaluation's data follows the trainer's steps"):
+        initial_state(meshcut.torch.from_trainer({"data": 1}, trainer))
+
+
 class Saving(hf.Trainer):
     def save_model(self, *_):
         pass

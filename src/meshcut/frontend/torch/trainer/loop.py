@@ -26,10 +26,16 @@ from meshcut.data.seeding import Generators
 from meshcut.data.skipping import Skipper, Spot
 from meshcut.errors import DataFault
 from meshcut.frontend.torch.recording.watch import Watch
+from meshcut.frontend.torch.symbolic.refusals import Crossing
+from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.trainer.sharing import Sharing, name_of
 
 _PLAIN_SAMPLERS = ("SequentialSampler", "RandomSampler", "SeedableRandomSampler", "_InfiniteConstantSampler")
 """Their order is the same for any batch size."""
+_READS_MODE = (
+    "The trainer's training data reads the model's `training`. In train() that is False for the batches at the start "
+    "or after an evaluation, which a run does not repeat."
+)
 
 
 class Loaders:
@@ -43,6 +49,8 @@ class Loaders:
             self.training = trainer.get_train_dataloader()
         with Generators().in_use():
             self.sets = {name: trainer.get_eval_dataloader(*arguments) for name, arguments in names.items()}
+        self.keeps_mode = trainer.model.training and trainer.args.eval_strategy == "no"
+        """Whether `train` would fetch every batch with the model in training mode."""
         self.sharing = Sharing(trainer, {"loader": self.training} | self.sets)
 
 
@@ -143,6 +151,17 @@ def parts_of(batch: Any) -> list[Any]:
     return list(batch["parts"][: len(batch.get("present", batch["parts"]))])
 
 
+class Refusing(Alarm):
+    """Refuses the data's use of a variable, in a fork."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__()
+        self._reason = reason
+
+    def ring(self, path: str) -> None:
+        raise Crossing(f"{self._reason} Give the evaluation its own collator, in get_eval_dataloader.")
+
+
 class _IdleTraining:
     """Takes the place of all that a trainer's loop does with its batches. It spoils the trainer."""
 
@@ -169,6 +188,8 @@ class _IdleTraining:
             floating_point_ops=lambda _: 0,
         )
         vars(trainer.callback_handler).update(callbacks=[], on_epoch_begin=self._begin, on_step_end=self._end_step)
+        for module in () if self._loaders.keeps_mode else trainer.model.modules():
+            vars(module)["training"] = Tripwire(Refusing(_READS_MODE), "training", None)
         vars(gc)["collect"] = idle  # Accelerate would scan the whole heap, for seconds.
         try:
             with self._loaders.generators.in_use():

@@ -1,5 +1,6 @@
 """Gives an evaluation the batches of a trainer's own loader, each with the weight that the trainer gives its loss."""
 
+import copy
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
@@ -11,8 +12,9 @@ from meshcut.data.loops import END, Item, Loop, Start
 from meshcut.data.one_pass import OnePass
 from meshcut.data.seeding import seed_all
 from meshcut.data.skipping import Skipper
+from meshcut.frontend.torch.symbolic.tripwires import Tripwire
 from meshcut.frontend.torch.trainer.arguments import library_class
-from meshcut.frontend.torch.trainer.loop import Loaders, require_fork
+from meshcut.frontend.torch.trainer.loop import Loaders, Refusing, require_fork
 from meshcut.job.evaluation import Evaluation, Pass
 
 
@@ -42,6 +44,10 @@ class _SetLoop(Loop):
         keeps_all = library_class(trainer).__name__ == "Seq2SeqTrainer"
         gather = trainer.accelerator.gather if keeps_all else trainer.accelerator.gather_for_metrics
         seed_all(trainer.args.seed)
+        trainer.model.eval()  # A collator may ask.
+        wire = Tripwire(Refusing("An evaluation's data follows the trainer's steps, but a run's never changes."), "", 0)
+        trainer.state = copy.copy(trainer.state)
+        vars(trainer.state).update(global_step=wire, epoch=wire)
         Skipper(loader)
         for batch in loader:
             yield Item({"inputs": batch, "weight": len(gather(torch.zeros(trainer.args.eval_batch_size)))})
