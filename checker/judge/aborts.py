@@ -8,6 +8,8 @@ from checker.kinds import Abort, Victims
 from checker.record import Fault, Line, Record
 
 ABORT_LIMIT_S = 10.0
+TELLING_S = 0.1
+"""How long after a `resume` the workers may still be unaware of it."""
 
 
 def check_reports(record: Record, verdict: Verdict) -> None:
@@ -23,7 +25,7 @@ def check_reports(record: Record, verdict: Verdict) -> None:
         first_report = {event["rank"]: event["time"] for event in reversed(between(aborts, since))}
         delays = {}
         for worker in _running(record, fault, resumed, victims):
-            reported = first_report.get(worker.rank, math.inf)
+            reported = min(first_report.get(worker.rank, math.inf), _stepped_instead(record, fault, resumed, worker))
             struck = [other.time for other in record.faults if worker in victims[other] and _overlaps(other, fault)]
             if not struck or fault.time < reported < min(struck):
                 delays[worker.rank] = reported - fault.time
@@ -44,6 +46,17 @@ def check_no_false_aborts(record: Record, verdict: Verdict) -> None:
         detail = f"rank {event['rank']} aborted during {during or 'no fault'}: {event['reason']}"
         excused = any(start <= event["time"] <= end for start, end in excuses)
         verdict.require(excused, "no-false-abort", event["time"], detail)
+
+
+def _stepped_instead(record: Record, fault: Fault, resumed: float, worker: Worker) -> float:
+    """A leader that dies in the instant of its `resume` may not have told a worker to begin, so that has no abort.
+
+    Returns when that very process had then taken a step of a later generation, and otherwise infinity.
+    """
+    later = min((event["time"] for event in between(record.events("resume"), fault.time)), default=math.inf)
+    stepped = min((event["time"] for event in between(record.events("step"), resumed)), default=math.inf)
+    is_in_that_instant = "coordinator" in fault.name and 0 <= fault.time - resumed <= TELLING_S
+    return stepped if is_in_that_instant and later < stepped and worker in members(record, stepped) else math.inf
 
 
 def _blamed_until(record: Record, fault: Fault) -> float:

@@ -3,6 +3,7 @@
 import pytest
 
 from checker.judge import Verdict, judge
+from checker.judge.aborts import check_reports
 from checker.judge.commits import check_one_history
 from checker.record import Record
 
@@ -256,4 +257,29 @@ RESCUE = [reported(13, 6, entry=9), event(14, "resume", step=6, generation=2)]
 def test_only_a_successor_may_report_the_latest_entry_again(lines, is_sound):
     first = [event(1, "leading", host="a", generation=1), reported(2, 2, entry=5)]
     check_one_history(Record([*first, *lines]), verdict := Verdict())
+    assert (not verdict.violations) == is_sound, verdict.violations
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_sound"),
+    [
+        ({}, True),
+        ({"fault": {"fault": "kill-coordinator", "time": 10.2, "hosts": ["a"]}}, False),
+        ({"fault": {"fault": "kill-worker", "time": 10.005, "ranks": [0]}}, False),
+        ({"begun": step(10.002, 3)}, False),
+        ({"stepped": step(21, 3)}, False),
+        ({"replaced": event(10.9, "worker_started", rank=1, host="a", pid=99)}, False),
+    ],
+    ids=["untold", "later", "another fault", "had stepped", "too late", "replaced"],
+)
+def test_a_worker_that_a_dying_leader_has_not_told_to_begin_may_step_in_place_of_an_abort(changes, is_sound):
+    lines = {
+        **{rank: event(1, "worker_started", rank=rank, host="a", pid=10 + rank) for rank in range(2)},
+        "resume": event(10, "resume", step=2, generation=2),
+        "fault": {"fault": "kill-coordinator", "time": 10.005, "hosts": ["a"]},
+        "told": abort(10.02, 0, generation=2),
+        "again": event(11, "resume", step=2, generation=3),
+        "stepped": step(12, 3),
+    }
+    check_reports(Record([*(lines | changes).values()]), verdict := Verdict())
     assert (not verdict.violations) == is_sound, verdict.violations

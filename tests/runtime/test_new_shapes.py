@@ -218,9 +218,9 @@ def test_a_resume_under_another_cap_has_the_same_bits(tmp_path):
     def step(weights, x):
         return jax.tree.map(jnp.subtract, weights, jax.grad(loss)(weights, x)), {}
 
-    def digest(name, steps, memory):
+    def digest(name, steps, memory, **more):
         job = meshcut.Job({"data": 2}, init, batch, step, batch_rules={"": jax.P("data")})
-        return meshcut.train(job, steps=steps, run_dir=tmp_path / name, memory=memory).state_digest
+        return meshcut.train(job, steps=steps, run_dir=tmp_path / name, memory=memory, **more).state_digest
 
     digest("capped", 2, "24MB")
     digest("free", 2, None)
@@ -230,7 +230,8 @@ def test_a_resume_under_another_cap_has_the_same_bits(tmp_path):
     with pytest.raises(meshcut.MeshcutError, match="does not fit"):
         digest("raised", 2, "6MB")
     digest("raised", 2, "24MB")
-    assert digest("raised", 4, None)
+    forked = digest("fork", 4, None, fork_from=f"{tmp_path}/raised")
+    assert digest("raised", 4, None) == forked
 
 
 def test_an_accelerators_workers_load_new_shapes_too(tmp_path):
