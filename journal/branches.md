@@ -48,3 +48,8 @@ Gradients are masked only where a node's condition is not that of the next. If n
 A leaf that is not certain may have None. Selecting each optimizer's update for it would not cover the user's own `if p.grad is not None`. So its gradient may not be read, unless a later pass makes it certain, or its optimizer is SGD with neither momentum nor decay.
 
 If no leaf is reached after all, the run ends, again except under such SGD. A hook on such a leaf is refused. One further up the loser's graph cannot be seen, and runs with zeros. What it returns is masked, but what it counts is not, which is an open bug.
+
+## Leads that are left
+
+An independent test saw these in one process, and none has been fixed: `0.0 if c else -0.0` loses its sign, an integer above 2**53 that is selected with a float is rounded,
+`retain_grad` on the loser of `max` gives zeros for None, and `max(0.0, t).requires_grad` is always true. An unread Python integer that passes 64 bits can now end a run.

@@ -123,6 +123,13 @@ def assigns_in_a_test(x):
     return scale
 
 
+def assigns_in_a_test_that_fails(x):
+    scale = 1.0
+    if x > 0 and (scale := 3 * x.item()) > 5:
+        scale = 7.0
+    return scale
+
+
 def assigns_in_an_inner_function(x):
     def double():
         nonlocal scale
@@ -195,7 +202,12 @@ SELECTED = [writes_to_from_numpy, reaches_its_callers_leaf, runs_a_hook_by_grad,
 SELECTED += [writes_through_another_dtype, assigns_to_a_mangled_name, carries_a_variable_through_a_loop, imports]
 SELECTED += [is_read_through_locals, captures, assigns_in_a_test, assigns_in_an_inner_function, binds_in_one_branch]
 SELECTED += [defines_a_function_of_its_own, leaves_different_temporaries, hooks_a_tensor_of_its_own]
-SELECTED += [sums_tensors_and_numbers, chooses_inside_a_generator, casts_under_an_autocast]
+SELECTED += [
+    assigns_in_a_test_that_fails,
+    sums_tensors_and_numbers,
+    chooses_inside_a_generator,
+    casts_under_an_autocast,
+]
 
 
 def reporting(function):

@@ -525,7 +525,7 @@ def test_an_evaluation_after_skipped_steps_does_not_see_what_they_would_have_mad
     assert [job.evaluate(each, job.eval_batch(1))["has_note"] for each in states] == [False, False, True, True]
 
 
-def test_a_note_that_outlasts_a_skipped_step_adds_only_itself_to_the_state():
+def test_a_note_that_outlasts_a_skipped_step_is_saved_with_whether_it_exists():
     states = [initial_state(built(**skipping_jobs.hooked(hook))) for hook in (skipping_jobs.notes, lambda _: None)]
     assert states[0].keys() ^ states[1].keys() == {"kept/model.norm", "kept/after_skipped_steps"}
 
