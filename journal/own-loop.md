@@ -44,3 +44,5 @@ Seeding each fetch makes a skip cheap and the number of workers irrelevant, but 
 Cheap records pay the most. A batch of 64 small tensors takes 2.2 ms of processor time in the fork and 1.0 ms in the loader, against the library's 0.5 ms. For the stream those are 5.9, 4.3 and 2.5 ms. A fork takes about 25 ms to start.
 
 Every machine now loads whole batches. In the trial, one that needs an eighth of an image batch was four times slower. That was not measured again.
+
+A fork for each lane of each loader made `tests/data/test_histories.py` take about 15 s a seed. So 15 of its 120 seeds use forks, and the others read their streams in the process itself.

@@ -290,7 +290,10 @@ def test_a_late_resume_skips_to_its_place(name, options, monkeypatch):
     Watched.noted.clear()
     (batch,), _ = reader.lane("data", 0).read(step)
     assert_equal(jax.tree.map(np.asarray, batch), wanted)
-    assert not Watched.noted.count(np.concatenate([each["id"] for each in run.batches[253:263]]))
+    # The generators of several workers make a large mark, which is taken less often.
+    is_large = "num_workers" in options and name in ("seeded", "stream with a state")
+    skipped = run.batches[253 : 330 if is_large else 450]
+    assert not Watched.noted.count(np.concatenate([each["id"] for each in skipped]))
 
 
 @pytest.mark.parametrize("drop_last", [False, True])
@@ -451,7 +454,9 @@ def test_a_generator_that_the_data_keeps_goes_on_after_a_resume(name):
     build = job_of(WITH_GENERATORS[name])
     disturbed = Run(7).train(build, 3, machines=2).train(build, 12, faults=[8])
     assert_equal(disturbed.batches, Run(7).train(build, 12).batches)
-    assert len(set(disturbed.rows("id"))) >= 12  # Workers that do not persist begin each pass with the same copy.
+    # Two passes have 44 examples. Workers that do not persist begin each with the same copies, as in PyTorch.
+    distinct = {"dataset": 44, "collator": 12, "lazy collator": 44, "in workers": 22}
+    assert len(set(disturbed.rows("id"))) == distinct.get(name, 48)
 
 
 def test_the_seed_of_such_a_generator_still_counts():

@@ -1,5 +1,7 @@
 """Where a pass over a stream ends."""
 
+import contextlib
+import itertools
 import math
 
 import numpy as np
@@ -54,7 +56,7 @@ def test_a_stream_with_a_state_leaves_its_mapped_file_on_the_disk(tmp_path, mapp
 class Reader:
     """Hides the errors that it meets, as a reader does that skips bad files."""
 
-    has_state = False
+    has_state = has_met_one = False
 
     def __init__(self, folder, ends=None):
         self.folder, self.next = folder, 0
@@ -64,14 +66,17 @@ class Reader:
     def __iter__(self):
         for number in range(self.next, 1000):
             if number % 100 == 0 and self.meets_error(number):
+                self.has_met_one = True  # This fork reads ahead, and leaves the next error to another.
                 break
             self.next += self.has_state
             yield np.int32(number)
         self.next = 0
 
     def meets_error(self, number):
-        errors = sorted(self.folder.glob("end-*"))
-        return bool(errors) and errors[0].name.endswith(f"-{number}") and not errors[0].unlink()
+        errors = [] if self.has_met_one else sorted(self.folder.glob("end-*"))
+        with contextlib.suppress(FileNotFoundError):  # Another fork has met it first.
+            return bool(errors) and errors[0].name.endswith(f"-{number}") and not errors[0].unlink()
+        return False
 
 
 class WithState(Reader):
@@ -94,8 +99,8 @@ def test_a_pass_that_ends_early_once_is_not_taken_for_a_whole_one(kind, shuffle,
     def rows(ends):
         return rows_of(Feed(Stream(kind(tmp_path, ends), shuffle=shuffle, window=64), batch_size=100), 25)
 
-    disturbed = rows([500])
-    assert disturbed == rows([]) and sorted(disturbed[:1000]) == list(range(1000))
+    undisturbed, disturbed = rows([]), rows([500, 900])
+    assert disturbed == undisturbed and sorted(disturbed[:1000]) == list(range(1000))
 
 
 def test_neither_is_one_of_whole_batches(tmp_path):
@@ -177,6 +182,13 @@ def test_so_they_may_if_the_stream_counts_them_itself(growth):
 
     wanted = [number for epoch in range(1, 5) for number in range(6 + growth * epoch)]
     assert Run().train(lambda: Feed(Stream(Curriculum()), batch_size=1), len(wanted)).rows() == wanted
+
+
+def test_outside_a_fork_a_longer_second_reading_is_not_believed(monkeypatch):
+    monkeypatch.setattr(Stream, "home", looping.Home.HERE)
+    tries = itertools.count(6)
+    with pytest.raises(DataFault, match="goes on where the first has ended"):
+        rows_of(Feed(Stream(lambda *_: np.arange(next(tries))), batch_size=1), 7)
 
 
 @pytest.mark.parametrize("kind", [Reader, WithState])

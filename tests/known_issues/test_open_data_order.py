@@ -26,6 +26,6 @@ def test_a_stream_outside_a_fork_begins_with_its_first_epoch():
 
         def __iter__(self):
             self.epoch += 1
-            return (meshcut.data.Rows((1,), np.int32, lambda _, at=at: at) for at in range(2 + self.epoch))
+            return (meshcut.data.Rows((1,), np.int32, lambda _, at=at: at) for at in range(min(1 + self.epoch, 3)))
 
-    shows(Run().train(lambda: meshcut.data.Stream(Growing()), 4).rows() != [0, 1, 2, 0])
+    shows(Run().train(lambda: meshcut.data.Stream(Growing()), 4).rows() != [0, 1, 0, 1])

@@ -238,6 +238,11 @@ class Looping:
         if not run:
             raise StreamChanged(self._track.name)
         given = run.take(self._track.on_progress)
+        if given.record is not END and not is_forked:
+            raise DataFault(
+                f'A second reading of "{self._track.name}" goes on where the first has ended. If a file was away, '
+                "resume the run. If the data counts its own epochs, have it take them from `set_epoch`."
+            )
         if given.record is not END or not is_forked:
             self._run = run
         if given.record is END:

@@ -137,7 +137,10 @@ class TrainersLoop(Loop):
 def require_fork(start: Start) -> None:
     """Refuses data that could be read only in this process, whose trainer has to stay as it is."""
     if not start.is_in_a_fork:
-        raise DataFault("A trainer's data is read in a fork, so it may not use JAX, and its batches must be picklable.")
+        raise DataFault(
+            "A trainer's data is read in a fork, so it may not use JAX, and its batches must be picklable. Nor may it "
+            "use a thread or a connection that the job has opened, so close that, and open another when it is read."
+        )
 
 
 def _with_parts(parts: list[Any], most: int) -> dict[str, Any]:
