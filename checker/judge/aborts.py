@@ -56,6 +56,10 @@ def _stepped_instead(record: Record, fault: Fault, resumed: float, worker: Worke
     later = min((event["time"] for event in between(record.events("resume"), fault.time)), default=math.inf)
     stepped = min((event["time"] for event in between(record.events("step"), resumed)), default=math.inf)
     is_in_that_instant = "coordinator" in fault.name and 0 <= fault.time - resumed <= TELLING_S
+    neighbours = {each.rank for each in members(record, fault.time) if each.host == worker.host}
+    generations = {event.get("generation") for event in between(record.events("resume"), resumed, resumed)}
+    if any(event["rank"] in neighbours and event.get("generation") in generations for event in record.events("abort")):
+        return math.inf  # A machine's workers are told together.
     return stepped if is_in_that_instant and later < stepped and worker in members(record, stepped) else math.inf
 
 

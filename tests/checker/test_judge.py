@@ -268,13 +268,15 @@ def test_only_a_successor_may_report_the_latest_entry_again(lines, is_sound):
         ({"fault": {"fault": "kill-worker", "time": 10.005, "ranks": [0]}}, False),
         ({"begun": step(10.002, 3)}, False),
         ({"stepped": step(21, 3)}, False),
-        ({"replaced": event(10.9, "worker_started", rank=1, host="a", pid=99)}, False),
+        ({"replaced": event(10.9, "worker_started", rank=1, host="b", pid=99)}, False),
+        ({1: event(1, "worker_started", rank=1, host="a", pid=11)}, False),
+        ({"late": abort(30, 1, generation=2)}, False),
     ],
-    ids=["untold", "later", "another fault", "had stepped", "too late", "replaced"],
+    ids=["untold", "later", "another fault", "had stepped", "too late", "replaced", "beside a told one", "told"],
 )
 def test_a_worker_that_a_dying_leader_has_not_told_to_begin_may_step_in_place_of_an_abort(changes, is_sound):
     lines = {
-        **{rank: event(1, "worker_started", rank=rank, host="a", pid=10 + rank) for rank in range(2)},
+        **{rank: event(1, "worker_started", rank=rank, host="ab"[rank], pid=10 + rank) for rank in range(2)},
         "resume": event(10, "resume", step=2, generation=2),
         "fault": {"fault": "kill-coordinator", "time": 10.005, "hosts": ["a"]},
         "told": abort(10.02, 0, generation=2),
