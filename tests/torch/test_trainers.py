@@ -164,6 +164,8 @@ def test_the_short_last_part_of_a_stream_of_pairs_counts_as_much_as_the_others()
 
 
 RAGGED = {
+    "plain": partial(padded_to_the_longest, "right", steps=2),
+    "dpo": partial(dpo, pad_to_multiple_of=None, adapter=True, max_steps=3),
     "sft": partial(sft, pad_to_multiple_of=None, gradient_accumulation_steps=1, max_steps=3),
     "packed": partial(sft, pad_to_multiple_of=None, packing=True, rows=40, max_length=30, max_steps=2),
 }
