@@ -46,7 +46,7 @@ def test_a_large_numpy_scalar_is_narrowed_as_jax_does():
 
 
 def test_each_machine_checks_the_rows_of_the_next():
-    state = GenerationState(1, mock.Mock(step=0), mock.Mock(finished=0), ["a", "b", "c"], ())
+    state = GenerationState(1, mock.Mock(step=0, kept=None), mock.Mock(finished=0), ["a", "b", "c"], ())
     state.pair_machines(machines := [(0,), (1,), (2,)])
     assert list(map(state.checked_ranks, machines)) == [(1,), (2,), (0,)]
 
