@@ -80,6 +80,9 @@ def test_no_child_python_imports_from_the_current_directory():
             if found := re.search(r"(?:^| )sys\.executable (\S+)", words):
                 commands[f"{path}:{node.lineno}"] = found[1]
     assert len(commands) >= 3
+    # The command starts itself again as the user has typed it, with the module path that it has already.
+    (again,) = (place for place, flag in commands.items() if flag == "*sys.orig_argv[1:]")
+    assert again.startswith("src/meshcut/cli/__init__.py:") and commands.pop(again)
     assert {place: flag for place, flag in commands.items() if flag not in ("'-P'", "'-I'")} == {}
 
 
