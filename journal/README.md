@@ -13,6 +13,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [CI in twenty minutes](ci-time.md)
 - [What CI's time is made of](ci-floor.md)
 - [Tests that fail by chance](ci-order.md)
+- [What 0.4.0 took from the work that CI had refused](fixes-only.md)
 - [The tree: one place for each thing](tree.md)
 - [Why deleting dead code does not shrink the source](shrinking.md)
 - [Switches that are off by default](switches.md)
@@ -126,6 +127,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 ## Saved state
 
+- [Who owns a disk's room](room.md)
 - [Shards and the commit log](storage.md)
 - [One converter for stored runs](stored-format.md)
 - [A run's identity, and refusals that change nothing](run-identity.md)
@@ -138,6 +140,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 ## Local disks
 
+- [One verdict on whether a log is the run's latest](latest-log.md)
+- [What Meshcut cannot see must be declared](what-cannot-be-seen.md)
 - [Failure domains are declared, and not inferred](failure-domains.md)
 - [A run survives the loss of one failure domain, or the user says that it need not](survival.md)
 - [A directory that is restored whole cannot be noticed everywhere](restored-directories.md)
@@ -162,6 +166,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 ## Jobs, data and weights
 
+- [Run the user's own loop, and prove each skip](own-loop.md)
 - [One program for every step](one-program.md)
 - [A job file runs in a fresh process](job-processes.md)
 - [Batches that stall, crash or change](input.md)
@@ -175,6 +180,8 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 
 ## PyTorch, and loops of your own
 
+- [A branch is observed, and not read](branches.md)
+- [A trainer's own loop gives its batches](trainers-loop.md)
 - [A PyTorch job: state, the first step, and the round trip](pytorch-job.md)
 - [The interpreter of the PyTorch front end](pytorch-interpreter.md)
 - [Published PyTorch models, as users train them](pytorch-breadth.md)
