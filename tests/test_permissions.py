@@ -196,9 +196,10 @@ def test_nothing_is_loaded_from_or_kept_in_a_strangers_cache(scratch, monkeypatc
     monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
     BUNDLES.put("key", b"machine code")
     assert BUNDLES.get("key") == b"machine code"
+    folder = BUNDLES.folder
     os.chown(scratch / "cache", STRANGER, STRANGER)
     BUNDLES.put("another", b"")
-    assert BUNDLES.get("key") is None and len(os.listdir(BUNDLES.folder)) == 1
+    assert BUNDLES.get("key") is None and len(os.listdir(folder)) == 1
 
 
 @needs_etcd
