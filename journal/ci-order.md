@@ -109,6 +109,6 @@ It shared its cores with other work, at a load of 130. No process was killed by 
 |---|---|
 | `test_ctrl_c_while_jaxlib_is_imported_does_not_crash` | [The product's](bugs/ctrl_c_in_a_collectors_callback_is_lost.md), and rare |
 | `0-kept-shared`, and so the campaign's summary | [The judge's](bugs/judge_wants_an_abort_from_a_worker_that_had_not_begun.md), and rare |
-| `test_each_machine_checks_the_rows_of_the_next` | Its mock lacked a later shape's new record |
+| `test_each_machine_checks_the_rows_of_the_next` | Its mock lacked a field that the saves now read |
 | `test_no_child_python_imports_from_the_current_directory` | The command now starts itself again as it was typed, to fix its hash seed. The test exempts that one call, which adds nothing to the path |
 | `test_nothing_is_loaded_from_or_kept_in_a_strangers_cache` | It reached into the cache's folder, which now checks its owner |
