@@ -729,3 +729,135 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A worker that woke after it was replaced stopped the next evaluation](worker_paused_in_an_evaluation_hangs_the_run_when_it_wakes.md)
 - [A write to a tensor missed its NumPy array](write_to_a_tensor_misses_its_numpy_array.md)
 - [Rows that the code sets to zero became NaN](zeroed_rows_of_attention_become_nan.md)
+
+## Fixed or found on the way to 0.4.0
+
+- [A Slurm submission started over after etcd was lost](slurm_submission_starts_over_after_etcd_is_lost.md)
+- [A `yield` under an `if` on data always yielded](yield_in_a_branch_always_yields.md)
+- [A backup went unnoticed under another path, and by a standby](backup_goes_unnoticed_under_another_path.md)
+- [A batch without labels made a trainer's loss NaN](one_batch_without_labels_makes_a_trainers_evaluation_nan.md)
+- [A branch had effects in steps that did not take it](branch_has_effects_that_are_never_undone.md)
+- [A bucket's history lagged by up to four seconds](lost_leader_leaves_committed_evaluations_out_of_a_buckets_history.md)
+- [A changed step was resumed for shapes after a declared change](changed_step_is_resumed_silently_for_shapes_after_a_declared_change.md)
+- [A choice between a tensor and a number is always a tensor](number_that_is_selected_with_a_tensor_becomes_a_tensor.md)
+- [A collator saw a trainer that never stepped](collator_sees_a_trainer_that_never_steps.md)
+- [A commit was exported with a later command's config](adapter_is_exported_with_a_later_commands_config.md)
+- [A counter that two functions name was refused](global_counter_that_a_helper_reads_is_refused.md)
+- [A dataset never heard of its sampler's epoch](dataset_never_hears_of_its_samplers_epoch.md)
+- [A decayed entry in a copy of the log was never mended](decayed_entry_in_a_copy_of_the_log_is_never_mended.md)
+- [A deletion that hung held every save, and a stop never ended](hung_deletion_holds_every_save.md)
+- [A drained machine left with the only copy of its kept step](drained_machine_leaves_with_its_kept_step.md)
+- [A feed rounded a dataset's float64 tensors](feed_rounds_a_datasets_float64_tensors.md)
+- [A fork with another step for a later shape ended in mid-run](fork_with_a_changed_step_for_a_later_shape_ends_in_mid_run.md)
+- [A full disk aborted the step by way of the copy of the log](full_disk_aborts_the_step_through_the_copy_of_the_log.md)
+- [A gate that closed as its last caller left cost a worker](gate_that_closes_as_its_last_caller_leaves_costs_a_jax_worker.md)
+- [A given batch passed over one of the job's own, and no page said so](given_batches_make_an_open_run_skip_its_own_data.md)
+- [A killed or signalled compiler ended the whole run](killed_compiler_of_a_new_shape_ends_the_whole_run.md)
+- [A launcher forgot what the run remembered](resubmitted_job_forgets_that_it_may_shrink.md)
+- [A loader swapped the fields of examples whose keys had another order](loader_swaps_the_fields_of_examples_with_another_key_order.md)
+- [A loader that cannot run in a fork could not resume after its first epoch](loader_with_a_thread_pool_and_a_generator_cannot_resume.md)
+- [A loader with buckets of several sizes ended the run](loader_with_buckets_of_several_sizes_ends_the_run.md)
+- [A loader's workers had other seeds than PyTorch gives them](a_loaders_workers_have_no_common_base_seed.md)
+- [A loop outside a fork is advanced by its checks](loop_that_runs_here_is_advanced_by_its_checks.md)
+- [A machine that `restore --step` had done without ended the restored run](machine_that_was_done_without_ends_the_restored_run.md)
+- [A number that a step keeps in a pair was refused](counter_in_a_tuple_is_refused.md)
+- [A pre-empted loop waited a minute, and then denied its commit](preempted_loop_waits_a_minute_and_denies_its_commit.md)
+- [A published model with a batch norm was refused](trainer_of_a_published_resnet_is_refused.md)
+- [A recovery waited for the upload of an aborted save](recovery_waits_for_the_upload_of_an_aborted_save.md)
+- [A refusal depended on the machine's load](late_batches_are_compared_by_the_clock.md)
+- [A replaced machine that returned hung an open run](replaced_machine_that_returns_hangs_an_open_runs_large_results.md)
+- [A resume forgot a flag that a step had set from a batch's text](resume_forgets_a_flag_from_a_batchs_text.md)
+- [A run of 0.2.0 could not be exported once etcd was lost](run_of_the_last_release_cannot_be_exported_once_etcd_is_lost.md)
+- [A run with room for two saves was accepted, and never made a third commit](room_for_two_saves_is_accepted_but_never_commits_again.md)
+- [A sampler that draws in `set_epoch` gave one pass for ever](sampler_that_draws_in_set_epoch_gives_one_pass_for_ever.md)
+- [A save that an export had pinned kept its room for good](export_pins_a_retired_save_for_good.md)
+- [A scheduled decay near 1 lost its digits](scheduled_decay_near_one_loses_its_digits.md)
+- [A script exported a half-trained model after SIGTERM](script_exports_a_half_trained_model_after_sigterm.md)
+- [A second reading gave another epoch of a curriculum](second_reading_gives_a_later_epoch_of_a_curriculum.md)
+- [A second resume during a recheck needs one more save of room](second_resume_in_a_recheck_needs_more_room.md)
+- [A seeded masking collator could not have workers](a_seeded_masking_collator_cannot_have_workers.md)
+- [A sink got its gradient from the rounded result](sink_gets_a_coarse_gradient_from_the_rounded_result.md)
+- [A slow deletion counted against the step's deadline](slow_deletion_trips_the_step_deadline.md)
+- [A source was rounded to the first source's dtype](float32_source_is_rounded_to_the_first_sources_float16.md)
+- [A spare wrote whole saves of frozen weights, and none fitted](spare_forgets_the_frozen_base.md)
+- [A step that rewound its generator still drew new numbers](step_that_rewinds_its_generator_draws_anew.md)
+- [A stop dropped reported steps while an evaluation's short batch was compiled](stop_drops_reported_steps_while_a_short_evaluation_batch_compiles.md)
+- [A stop during a new shape's compilation changed the run's bits](stop_during_a_new_shapes_compilation_changes_the_runs_bits.md)
+- [A stop never ended if a worker's confirmation crossed a grant](stop_never_ends_if_a_workers_confirmation_crosses_a_grant.md)
+- [A stop waited for two saves, and outlasted its warning](stop_waits_for_two_saves_and_outlasts_its_warning.md)
+- [A stranger's cache folder overwrote a file of the user's](strangers_cache_folder_overwrites_a_file_of_the_user.md)
+- [A stream of whole batches was never told its epoch](stream_of_whole_batches_is_never_told_its_epoch.md)
+- [A stream that counts its epochs repeated its first pass](stream_with_a_state_repeats_its_first_pass.md)
+- [A stream that ended early twice repeated its start](stream_that_ends_early_twice_repeats_its_start.md)
+- [A stream's epochs were never evaluated](a_trainers_stream_is_not_evaluated_after_each_epoch.md)
+- [A streamed dataset hung its loader's workers](streamed_dataset_in_torch_format_hangs_its_loaders_workers.md)
+- [A streamed evaluation set was refused](a_trainer_with_a_streamed_evaluation_set_is_refused.md)
+- [A submission was refused for the room on the machine that submits](submit_is_refused_for_the_submitters_room.md)
+- [A table's state in float8 ended planning](float8_state_of_a_table_ends_planning.md)
+- [A text in a batch had a first step of other shapes refused](text_in_a_batch_refuses_a_first_step_of_other_shapes.md)
+- [A thread that was late to drop a view ended the run for memory](late_copy_thread_ends_the_run_for_memory.md)
+- [A trainer's `log` was given no metrics](a_trainers_own_log_method_is_given_no_metrics.md)
+- [A trainer's evaluation was collated in training mode](trainers_evaluation_is_collated_in_training_mode.md)
+- [A trainer's evaluation weighed its batches otherwise](seq2seq_trainers_evaluation_loss_is_averaged_otherwise.md)
+- [A trainer's later epochs had other data](trainer_never_calls_the_datasets_set_epoch.md)
+- [A trainer's place counted steps](trainer_resumed_with_another_batch_size_skips_examples.md)
+- [A trainer's weight lost its hooks](trainer_loses_a_gradient_hook_of_a_published_weight.md)
+- [A used generator did not give PyTorch's first pass](first_pass_is_not_pytorchs_after_a_random_split.md)
+- [A variable kept the value of the last branch that ran](branch_assigns_variables_that_are_never_selected.md)
+- [A worker could not leave a slow restore, and its machine was blamed](worker_in_a_slow_restore_cannot_abort_and_is_blamed.md)
+- [All lanes drew the same corpus of a mixture](lanes_all_draw_the_same_corpus_of_a_mixture.md)
+- [Allowing another mesh hid a changed step](allowing_a_mesh_hides_a_changed_step_for_later_shapes.md)
+- [An LSTM's projection got zeros for no gradient](lstm_decays_a_projection_that_has_no_gradient.md)
+- [An aborted save between two commits was not deleted](aborted_save_between_two_commits_is_not_deleted.md)
+- [An adapter was exported onto a base that had been replaced](adapter_opens_on_a_base_that_was_replaced.md)
+- [An agent on a slow file system was killed for ever](agent_on_a_slow_file_system_is_killed_for_ever_in_silence.md)
+- [An average of the weights was never computed or saved](average_of_the_weights_is_never_computed_or_saved.md)
+- [An emptied disk vouched for its copy of the log](emptied_disk_vouches_for_its_copy_of_the_log.md)
+- [An evaluation broadcast a metric of another shape](evaluation_broadcasts_a_metric_of_another_shape.md)
+- [An evaluation counted examples that its collator had dropped](evaluation_counts_examples_that_its_collator_has_dropped.md)
+- [An evaluation did not get its loader's own batches](evaluations_dataset_keeps_drawing_from_its_generator.md)
+- [An evaluation got lists of tokens transposed](evaluation_gets_a_datasets_token_lists_transposed.md)
+- [An evaluation saw a scheduled setting's first value](evaluation_and_call_see_the_schedules_first_value.md)
+- [An evaluation used its first batch's static fields](evaluation_uses_the_first_batchs_static_fields.md)
+- [An export turned to an old copy of the log once etcd was new](export_turns_to_a_stale_copy_of_the_log_once_etcd_is_new.md)
+- [An inexact `len` repeated a trainer's data, or ended its run](one_epoch_of_a_packing_stream_is_three_passes.md)
+- [An upgrade reshuffled a trainer's epoch](upgrade_reshuffles_a_trainers_epoch.md)
+- [An upgraded run was told that its plan is for other flags](upgraded_run_is_told_that_its_plan_is_for_other_flags.md)
+- [Ctrl-C in a collector's callback was lost](ctrl_c_in_a_collectors_callback_is_lost.md)
+- [Ctrl-C spoilt an open PyTorch run](ctrl_c_in_run_step_spoils_an_open_pytorch_run.md)
+- [Diffusers' `EMAModel` was refused](average_of_diffusers_is_refused.md)
+- [Every worker read the whole of a DataPipe](every_worker_reads_the_whole_of_a_datapipe.md)
+- [Forks overwrote an order in shared memory](forks_overwrite_a_large_shared_order.md)
+- [Forks took each other's answers](forks_share_a_kept_alive_connection.md)
+- [Grain's batches were cut anew](grain_batches_of_varying_size_are_cut_anew.md)
+- [Joined parts had another loss](joined_parts_lose_a_term_of_the_models_own_loss.md)
+- [NumPy and PyTorch drew the same numbers for an example](numpy_and_pytorch_draw_the_same_numbers_for_an_example.md)
+- [On full disks each shard was sent to every machine in turn](full_disks_send_each_shard_to_every_machine.md)
+- [One seed gave `make` and the step other numbers](one_seed_gives_make_and_the_step_other_numbers.md)
+- [Python's `max` sent zeros into the operand that lost](max_of_two_losses_also_updates_the_losing_head.md)
+- [Python's division by zero did not end the run](division_by_zero_in_python_does_not_end_the_run.md)
+- [Raising the cap twice ended a run](raising_the_cap_twice_ends_a_run_and_blames_the_release.md)
+- [Surplus copies filled the disks, and the run never committed again](stop_and_resume_fills_the_disks_and_the_run_never_commits_again.md)
+- [Tests and the checker followed ids that had been reused](tests_follow_reused_process_ids.md)
+- [The accuracy of a contrastive loss ended compilation](accuracy_of_a_contrastive_loss_crashes_the_compiler.md)
+- [The batches had another table of labels than the step](loader_builds_another_table_of_labels_than_the_step_has.md)
+- [The check missed a late step that replaced a module](check_misses_a_late_step_that_replaces_a_module.md)
+- [The checker counted a slot file twice](checker_counts_a_slot_file_twice.md)
+- [The judge took a successor's report for a second history](judge_takes_a_successors_report_for_a_second_history.md)
+- [The judge wanted an abort from a worker that had not begun](judge_wants_an_abort_from_a_worker_that_had_not_begun.md)
+- [The old run went on committing with its spare after `restore`](old_run_commits_with_its_spare_after_restore.md)
+- [The resume of a loader with an endless sampler hung](resume_of_a_multi_epochs_loader_hangs.md)
+- [The sources of a feed drew the same noise](sources_of_a_feed_draw_the_same_noise.md)
+- [The step deadline ended a run whose saves were only slow](step_deadline_ends_a_run_whose_saves_are_only_slow.md)
+- [Three ways round the refusal of a gradient that may be None](loser_of_max_is_not_none_for_the_steps_own_test.md)
+- [Two restorations took the same jump, and a killed one left no floor](two_restorations_take_the_same_jump.md)
+- [What a trainer held of its weights got no gradient](trainer_penalises_stale_copies_of_the_weights.md)
+- [What a trainer's step told its collator or its loop was dropped](setting_of_the_trainers_collator_is_swallowed.md)
+- [`generate` from padded embeddings penalised other tokens](generate_from_embeddings_with_a_penalty_differs.md)
+- [`generate` returned columns of padding that eager PyTorch does not](generate_returns_columns_of_padding.md)
+- [`restore` passed over a listed machine that did not answer](restore_passes_over_a_listed_machine_that_does_not_answer.md)
+- [`restore` printed a traceback on a full disk](restore_prints_a_traceback_on_a_full_disk.md)
+- [`set_rng_state` in a branch always happened](set_rng_state_in_a_branch_always_happens.md)
+- [`status` printed a traceback for hosts of another release](status_prints_a_traceback_for_hosts_of_the_last_release.md)
+- [`submit --hosts` went on from an etcd that had been given up](submit_goes_on_from_the_old_etcd_of_a_host_that_is_back.md)
+- [cuDNN replaced attention that does more than it](cudnn_replaces_attention_that_does_more.md)
