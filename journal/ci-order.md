@@ -112,3 +112,5 @@ It shared its cores with other work, at a load of 130. No process was killed by 
 | `test_each_machine_checks_the_rows_of_the_next` | Its mock lacked a field that the saves now read |
 | `test_no_child_python_imports_from_the_current_directory` | The command now starts itself again as it was typed, to fix its hash seed. The test exempts that one call, which adds nothing to the path |
 | `test_nothing_is_loaded_from_or_kept_in_a_strangers_cache` | It reached into the cache's folder, which now checks its owner |
+
+The next run failed in `test_a_standby_on_its_own_disk_ends_well_if_the_run_ends_while_it_compiles`. Its job lay in one folder with etcd's database, which so became a file of the project, and the standby was refused because the database had changed. The job now has a folder of its own. Why the watch took the database for read is not confirmed. It suspects every changed file once the kernel has lost events, and it cannot tell a program's reads from a stranger's. That needless refusal is still open.

@@ -230,7 +230,8 @@ build = runpy.run_path({job!r})["build"]
 
 @needs_etcd
 def test_a_standby_on_its_own_disk_ends_well_if_the_run_ends_while_it_compiles(tmp_path):
-    job, held = tmp_path / "held.py", tmp_path / "held"
+    (project := tmp_path / "project").mkdir()  # Apart from etcd's files, which change while the job is held.
+    job, held = project / "held.py", project / "held"
     job.write_text(HELD_COMPILING.format(job=str(JOB)))
     with Lab(tmp_path, hosts=3, coordinators=2, job_flags=("--workers", 0), job=job, steps=2) as lab:
         lab.start_etcd()
