@@ -114,3 +114,5 @@ It shared its cores with other work, at a load of 130. No process was killed by 
 | `test_nothing_is_loaded_from_or_kept_in_a_strangers_cache` | It reached into the cache's folder, which now checks its owner |
 
 The next run failed in `test_a_standby_on_its_own_disk_ends_well_if_the_run_ends_while_it_compiles`. Its job lay in one folder with etcd's database, which so became a file of the project, and the standby was refused because the database had changed. The job now has a folder of its own. Why the watch took the database for read is not confirmed. It suspects every changed file once the kernel has lost events, and it cannot tell a program's reads from a stranger's. That needless refusal is still open.
+
+The run after that failed in `test_growth_stays_within_the_bound`, at 75.6 MB against a bound of 51.7 MB. The test took the peak of all resident pages and subtracted the libraries' pages as they stood at the end, so any that the kernel evicted in between counted as growth. The machine was running two suites and had evicted many. Evicting jaxlib's pages by hand gives 114 MB with that measurement, and 51.2 MB with the new one, which subtracts the most that it saw. Without an eviction the two agree. That an eviction caused this one failure is an inference: 240 further calls stayed within the bound.

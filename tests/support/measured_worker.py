@@ -38,6 +38,11 @@ def _status_bytes(field: str) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(field)) * 1024
 
 
+def _growth_bytes(idle_bytes: int, library_bytes: int) -> int:
+    """The pages of libraries are part of the idle process. They stay in the peak if the kernel evicts them later."""
+    return _status_bytes("VmHWM") - max(library_bytes, _status_bytes("RssFile")) - idle_bytes
+
+
 def _random_block(leaf: Leaf) -> np.ndarray:
     return np.random.default_rng(0).uniform(0, 100, leaf.block_shape).astype(leaf.dtype)
 
@@ -47,11 +52,12 @@ def _run(device: Runner, bundle: Bundle, name: str, calls: int) -> dict:
     arrays = [_random_block(leaf) for leaf in executable.inputs]
     _kernels.return_free_memory()
     Path("/proc/self/clear_refs").write_text("5")  # Starts a new high-water mark.
-    idle_bytes = _status_bytes("RssAnon")
+    idle_bytes, library_bytes = _status_bytes("RssAnon"), _status_bytes("RssFile")
     blocks = [device.put(array) for array in arrays]
     report: dict = {"resident_bytes": [], "mappings_made": []}
     for _ in range(calls):
         results = device.call(name, blocks)
+        library_bytes = max(library_bytes, _status_bytes("RssFile"))
         blocks[: executable.donated] = results[: executable.donated]
         digest = hashlib.sha256()
         for index in range(len(results)):
@@ -59,18 +65,16 @@ def _run(device: Runner, bundle: Bundle, name: str, calls: int) -> dict:
         del results
         report["resident_bytes"].append(_status_bytes("RssAnon"))
         report["mappings_made"].append(_kernels.pool_usage().mappings_made)
-    # The pages of libraries are part of the idle process, whenever they are first touched.
-    growth_bytes = _status_bytes("VmHWM") - _status_bytes("RssFile") - idle_bytes
-    return report | {"growth_bytes": growth_bytes, "digest": digest.hexdigest()}
+    return report | {"growth_bytes": _growth_bytes(idle_bytes, library_bytes), "digest": digest.hexdigest()}
 
 
 def _main(calls: int, cores: int) -> None:
     if cores:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])
     bundle = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Bundle)
-    idle_bytes = _status_bytes("RssAnon")
+    idle_bytes, library_bytes = _status_bytes("RssAnon"), _status_bytes("RssFile")
     device = Runner(bundle, Transport(b"secret" * 6, machine="here"), PinnedCpuPlatform())
-    loading = {"loading_bytes": _status_bytes("VmHWM") - _status_bytes("RssFile") - idle_bytes}
+    loading = {"loading_bytes": _growth_bytes(idle_bytes, library_bytes)}
     json.dump({name: loading | _run(device, bundle, name, calls) for name in bundle.functions}, sys.stdout)
 
 
