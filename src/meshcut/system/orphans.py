@@ -24,12 +24,14 @@ from pathlib import Path
 
 from meshcut.system import processes
 from meshcut.system.descriptors import process_handle
-from meshcut.system.threads import read_status
+from meshcut.system.threads import read_status, thread_states
 
 CLEANUP_S = 2.0
 """How long a process that ignores SIGTERM gets to end by itself. Python's resource tracker is one: it unlinks the
 shared memory that the others leave."""
 
+_STOP_S = 0.5
+"""How long processes get to stop before they are killed. One that waits for a dead disk never stops."""
 _PR_SET_CHILD_SUBREAPER = 36
 _RLIMIT_LOCKS = 10
 _MARK_VARIABLE = "MESHCUT_PROCESS_MARK"
@@ -45,10 +47,8 @@ def end_children(keep: Collection[int] = ()) -> None:
     """Ends and reaps all the children of this subreaper but those in `keep`, and all their descendants."""
     deadline = time.monotonic() + CLEANUP_S
     while orphans := _children(os.getpid()) - set(keep):
+        kill_trees([pid for pid in orphans if time.monotonic() > deadline or not _ignores_sigterm(pid)])
         for pid in orphans:
-            if time.monotonic() > deadline or not _ignores_sigterm(pid):
-                with contextlib.suppress(PermissionError):
-                    os.kill(pid, signal.SIGKILL)
             os.waitpid(pid, os.WNOHANG)
         if time.monotonic() > 2 * CLEANUP_S + deadline:
             return  # One that waits for a dead disk dies when that call returns.
@@ -90,8 +90,7 @@ def end_at_exit() -> None:
     def end_remaining() -> None:
         remaining = _children(os.getpid()) - _watchers - inherited
         patient = set(filter(_ignores_sigterm, remaining))
-        for pid in remaining - patient:
-            _kill_tree(pid)
+        kill_trees(remaining - patient)
         _end_later(patient)
 
     atexit.register(end_remaining)
@@ -108,9 +107,10 @@ def _end_later(pids: set[int]) -> None:
 
 def _children(pid: int) -> set[int]:
     found: set[int] = set()
-    for listing in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            found.update(map(int, listing.read_text().split()))
+    with contextlib.suppress(OSError):  # The process may end at any moment, and so may each of its threads.
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                found.update(map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split()))
     return found
 
 
@@ -136,14 +136,34 @@ def _open_handles(pids: list[int], stack: contextlib.ExitStack) -> list[int]:
     return handles
 
 
-def _kill_tree(pid: int) -> None:
-    """Kills a process and its descendants. Each is stopped first, so that it can neither start nor reap any more."""
-    with contextlib.suppress(OSError):
-        os.kill(pid, signal.SIGSTOP)
-        for child in _children(pid):
-            if not _ignores_sigterm(child):
-                _kill_tree(child)
-        os.kill(pid, signal.SIGKILL)
+def kill_trees(roots: Collection[int]) -> None:
+    """Kills processes and their descendants, but for descendants that ignore SIGTERM.
+
+    All are stopped first. So none can start or reap another, or see another go and print an error about that.
+    """
+    deadline, level = time.monotonic() + _STOP_S, list(roots)
+    found: list[int] = []
+    while level:
+        found += level
+        stopping = _signal_each(level, signal.SIGSTOP)
+        while any(map(_can_run, stopping)) and time.monotonic() < deadline:
+            time.sleep(0.0005)
+        level = [child for pid in stopping for child in _children(pid) if not _ignores_sigterm(child)]
+    _signal_each(found[::-1], signal.SIGKILL)  # The kernel would wake a stopped group whose parent went first.
+
+
+def _signal_each(pids: list[int], number: int) -> list[int]:
+    """Returns those that were there, and could be signalled."""
+    reached = []
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            os.kill(pid, number)
+            reached.append(pid)
+    return reached
+
+
+def _can_run(pid: int) -> bool:
+    return not all(thread.paused or thread.ended for thread in thread_states(pid))
 
 
 def main() -> None:
@@ -172,10 +192,11 @@ def _end(handles: list[int]) -> None:
     """Kills the processes of these pidfds and their descendants. Those that ignore SIGTERM get some time first."""
     pids = {handle: read_status(f"/proc/self/fdinfo/{handle}", "Pid") for handle in handles}
     deadline = time.monotonic() + CLEANUP_S
-    for handle in sorted(handles, key=lambda handle: _ignores_sigterm(pids[handle])):
-        patience_s = max(deadline - time.monotonic(), 0.0) if _ignores_sigterm(pids[handle]) else 0.0
-        if not processes.wait_readable([handle], patience_s):
-            _kill_tree(pids[handle])
+    patient = [handle for handle in handles if _ignores_sigterm(pids[handle])]
+    kill_trees([pids[each] for each in handles if each not in patient and not processes.wait_readable([each], 0)])
+    for handle in patient:
+        if not processes.wait_readable([handle], max(deadline - time.monotonic(), 0.0)):
+            kill_trees([pids[handle]])
 
 
 if __name__ == "__main__":

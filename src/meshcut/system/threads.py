@@ -28,6 +28,7 @@ class ThreadState(NamedTuple):
     """Whether the thread is running or waiting for a core."""
     paused: bool
     cpu_s: float
+    ended: bool = False
 
 
 def name_thread(name: str) -> None:
@@ -68,7 +69,7 @@ def thread_states(pid: int) -> Iterator[ThreadState]:
         with contextlib.suppress(OSError):
             name, fields = read_stat(f"/proc/{pid}/task/{thread}/stat")
             cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-            yield ThreadState(int(thread), name, fields[0] == "R", fields[0] in PAUSED_STATES, cpu_s)
+            yield ThreadState(int(thread), name, fields[0] == "R", fields[0] in PAUSED_STATES, cpu_s, fields[0] in "ZX")
 
 
 def is_runnable(thread: int) -> bool:

@@ -58,7 +58,7 @@ class Server:
                 case Fork() as request, [fd]:
                     self._fork(request, fd)
                 case KillChild(child), _ if child in self._pids:
-                    os.kill(self._pids[child], signal.SIGKILL)
+                    self._kill(child)
                 case KillAll(), _:
                     return
                 case None, _:
@@ -66,11 +66,17 @@ class Server:
 
     def kill_all(self) -> None:
         """Kills every child and whatever they have started, and waits for each to end."""
-        for pid in self._pids.values():
-            os.kill(pid, signal.SIGKILL)
+        for child in sorted(self._pids, key=self._loaders.__contains__):
+            self._kill(child)
         for pid in self._pids.values():
             os.waitpid(pid, 0)
         orphans.end_children()
+
+    def _kill(self, child: int) -> None:
+        if child in self._loaders:
+            orphans.kill_trees([self._pids[child]])
+        else:
+            os.kill(self._pids[child], signal.SIGKILL)
 
     def _receive(self) -> tuple[Fork | KillChild | KillAll | None, list[int]]:
         try:
