@@ -116,3 +116,9 @@ It shared its cores with other work, at a load of 130. No process was killed by 
 The next run failed in `test_a_standby_on_its_own_disk_ends_well_if_the_run_ends_while_it_compiles`. Its job lay in one folder with etcd's database, which so became a file of the project, and the standby was refused because the database had changed. The job now has a folder of its own. Why the watch took the database for read is not confirmed. It suspects every changed file once the kernel has lost events, and it cannot tell a program's reads from a stranger's. That needless refusal is still open.
 
 The run after that failed in `test_growth_stays_within_the_bound`, at 75.6 MB against a bound of 51.7 MB. The test took the peak of all resident pages and subtracted the libraries' pages as they stood at the end, so any that the kernel evicted in between counted as growth. The machine was running two suites and had evicted many. Evicting jaxlib's pages by hand gives 114 MB with that measurement, and 51.2 MB with the new one, which subtracts the most that it saw. Without an eviction the two agree. That an eviction caused this one failure is an inference: 240 further calls stayed within the bound.
+
+The next run failed on [a traceback from a loader's worker](bugs/workers_of_a_loader_print_a_traceback_as_a_good_run_ends.md), which was the product's.
+
+The one after that failed in `test_batches_go_on_through_passes_and_resumes[iterator]`, which counts the records that a resume reads again. The fork had read ahead into the next pass before the count, as it may.
+A pause of 1.5 s before the count makes four of its five cases fail every time. The fork is now kept within its pass while it is counted, and they pass with that pause. A replay of the pass is counted as before.
+Our first guess, threads of Grain's left from an earlier test, was wrong.

@@ -8,7 +8,7 @@ from meshcut.data.feed import Feed
 from meshcut.data.for_jax import as_batch_function
 from meshcut.data.reader import Reader
 from meshcut.errors import BadInput
-from tests.support.feeds import Noted, Run, assert_equal, only_skip
+from tests.support.feeds import Noted, Run, assert_equal, only_skip, stay_in_the_pass
 
 COUNT = 1003
 mapped = Noted()
@@ -63,6 +63,7 @@ def test_batches_go_on_through_passes_and_resumes(name, monkeypatch):
     run = Run().train(build, 110, machines=2, faults=[52])
     with monkeypatch.context() as patch:
         only_skip(patch)
+        stay_in_the_pass(patch)
         feed = build()
         reader = Reader(feed.stages, run.cursors.now)
         mapped.clear()

@@ -13,7 +13,7 @@ from meshcut.data.for_jax import as_batch_function
 from meshcut.data.reader import Reader
 from meshcut.data.streams import Stream
 from meshcut.errors import BadInput
-from tests.support.feeds import Noted, Run, assert_equal, only_skip
+from tests.support.feeds import Noted, Run, assert_equal, only_skip, stay_in_the_pass
 
 datasets = pytest.importorskip("datasets")
 FILES, ROWS = 4, 300
@@ -78,7 +78,9 @@ def read_again(run, build):
     """Returns how many of the records that a run has had are read on the way to its next batch."""
     reader = Reader(build().stages, run.cursors.now)
     mapped.clear()
-    reader.lane("data", 0).read(run.cursors.step)
+    with pytest.MonkeyPatch.context() as patch:
+        stay_in_the_pass(patch)
+        reader.lane("data", 0).read(run.cursors.step)
     return mapped.count(np.unique(run.rows("id")))
 
 

@@ -12,6 +12,7 @@ import numpy as np
 import meshcut
 from meshcut.data import looping
 from meshcut.data.cursor import Cursor, Cursors, find_misread
+from meshcut.data.items import END
 from meshcut.data.reading import Reading, feed_of
 from meshcut.data.resuming import fingerprints_of
 from meshcut.data.schedules import as_feed
@@ -40,6 +41,18 @@ class Noted:
 def only_skip(monkeypatch):
     """Has loops skip to their places with no proof, to show what the skip alone reads and gives."""
     monkeypatch.setattr(looping.Looping, "_start_prover", lambda self: None)
+
+
+def stay_in_the_pass(monkeypatch):
+    """Keeps a fork from reading ahead into the next pass, whose records would be noted as read again."""
+
+    def given_by(*arguments, given_by=looping.given_by):
+        for given in given_by(*arguments):
+            if given.record is END:
+                return
+            yield given
+
+    monkeypatch.setattr(looping, "given_by", given_by)
 
 
 class Counted:
