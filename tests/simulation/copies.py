@@ -16,7 +16,7 @@ from meshcut.commits.replication.recount import Answer
 from meshcut.commits.replication.surplus import Deletions
 from meshcut.commits.shards import peers
 from meshcut.runtime.protocol import events as s
-from meshcut.runtime.protocol.messages import Cause, Fault
+from meshcut.runtime.protocol.messages import Cause, Fault, Preparation
 from meshcut.runtime.services import room
 from meshcut.runtime.services.local_disk import DiskEffect
 from meshcut.system import transfers
@@ -157,6 +157,7 @@ class Copies(CopyService):
         self.stored, self._checksums, self.is_leaving = {}, {}, False
         self.shards = self._shards = agent.machine.open_shards()
         self._deletions, self._cleaning, self._making_way = Deletions(Turns()), Turns(), Turns()
+        self._copied_bytes = {}
         self._calls_off = self._measured_in = 0
 
     def tend(self, effect: DiskEffect) -> None:
@@ -176,6 +177,9 @@ class Copies(CopyService):
             case s.Heal(latest, generation):
                 self._making_way.await_idle()
                 self.agent.later(0, self.agent.feed, self._heal_all(latest, generation))
+            case s.FetchBases(preparation):
+                self._fetch_bases(preparation)
+                self.agent.later(0, self.agent.feed, s.BasesFetched(preparation.serial))
             case s.HandOver(attempt, heirs):
                 self.agent.later(0, self.agent.feed, s.HandedOver(attempt, self._hand_over(heirs)))
             case s.Collect(retained):
@@ -222,6 +226,14 @@ class Copies(CopyService):
                     return s.Healed(generation, str(error), lost, isinstance(error, CopyRefused))
                 lost = lost or (fault if checkpoint is latest else None)
         return s.Healed(generation, None, lost)
+
+    def _fetch_bases(self, preparation: Preparation) -> None:
+        log, others = CommitLog(_Entries(self.agent.world.etcd.entries)), SimulatedPeers(self.agent.machine)
+        for commit, written in log.commits_to_keep():
+            base = Checkpoint(commit, None, written, preparation.placement, preparation.leaving)
+            for rank in self.ranks_to_keep(base) if commit.save in log.retained.latest_bases else ():
+                with contextlib.suppress(Unreachable, SaveFailed):
+                    self._repair(base, rank, others)
 
     def _kept_commits(self) -> list[tuple[Commit, Placement | None]]:
         """Reads them as the coordinator would, but from the entries themselves, which no fault hides."""

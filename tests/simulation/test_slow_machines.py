@@ -346,7 +346,7 @@ def test_a_middle_stage_may_keep_its_link_twice_as_busy_as_the_ends(has_stages, 
             costs = Costs(step, dict.fromkeys(Cost, 0.0) | {Cost.LINK: busy_s[name]})
             membership.hear(0, Status(name, name, slots=1, costs=costs))
         membership.assign()
-        policy.to_move(6.0 * step, SimpleNamespace(finished=step), committed=0)
+        policy.judge(6.0 * step, SimpleNamespace(finished=step), committed=0, price_s=5.0)
     assert [effect.fields["host"] for effect in effects] == ["middle"] * is_slow
 
 

@@ -33,8 +33,9 @@ from meshcut.commits.records import Checkpoint, Identity, LogExtent, Retained, S
 from meshcut.commits.retries import is_transient
 from meshcut.commits.schema import Schema
 from meshcut.commits.shards import log_room, reserves, shard_file
+from meshcut.commits.shards.all_holders import AllHolders, other_holders
 from meshcut.commits.shards.listing import Listing, notes_among, saves_among
-from meshcut.commits.shards.peers import Peers, ShowCopies
+from meshcut.commits.shards.peers import Peers, RemoteCopy, ShowCopies
 from meshcut.commits.shards.reader import Reader
 from meshcut.commits.shards.shard_file import Source
 from meshcut.commits.store import FileStore, ShardStore
@@ -403,6 +404,9 @@ class Shards:
                 yield next(copies)
                 if relays:
                     yield from relays.relayed(checkpoint, saver, save, reader=rank)
+                if peers and secret and saver == rank and len(holders := other_holders(checkpoint, rank)) > 1:
+                    first = RemoteCopy(peers, holders[0], save, rank, checkpoint.run)
+                    yield stack.enter_context(contextlib.closing(AllHolders(first, holders[1:], secret)))
                 yield from copies
 
             find_reserves = functools.partial(self.find_reserves, checkpoint, peers)

@@ -40,7 +40,7 @@ from meshcut.runtime.services.hand_over import hand_over_all, has_saves
 from meshcut.runtime.services.healing import Healer
 from meshcut.runtime.services.room import LocalRoom
 
-Update = s.Replicate | s.CallOff | s.Heal | s.Collect | s.Discard | s.MeasureRoom
+Update = s.Replicate | s.CallOff | s.Heal | s.FetchBases | s.Collect | s.Discard | s.MeasureRoom
 DiskEffect = Update | s.HandOver
 
 
@@ -153,6 +153,11 @@ class LocalDisk:
                 if self._healing:
                     self._healing.cancel()
                 self._healing = self._service.spawn(self._heal(healer, room, effect))
+            case s.FetchBases(preparation):
+                if self._healing:
+                    self._healing.cancel()
+                self._placement = preparation.placement
+                self._healing = self._service.spawn(self._fetch_bases(healer, effect))
             case s.Collect(retained):
                 healer.retained = retained
                 self._cleanup_thread.submit(self._shards.collect, retained)
@@ -182,6 +187,11 @@ class LocalDisk:
         healed = await healer.heal(order)
         room = await self._room(healer, order.checkpoint.commit.save) if healed.error else None
         self._service.feed(msgspec.structs.replace(healed, room=room))
+
+    async def _fetch_bases(self, healer: Healer, order: s.FetchBases) -> None:
+        assert self._schema
+        await healer.fetch_bases(order, self._schema)
+        self._service.feed(s.BasesFetched(order.preparation.serial))
 
     async def _room(self, healer: Healer, save: Save) -> int | None:
         """Returns how many more saves this disk can take. Unlike this one, the latest commit has all its copies."""

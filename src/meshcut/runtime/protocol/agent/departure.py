@@ -46,6 +46,13 @@ class Departure:
         """Counts a wait for the next leader towards the time that the whole hand-over may wait."""
         self._waits_since = min(self._waits_since, now)
 
+    def put_off(self, now: float) -> bool:
+        """Returns whether the first attempt has yet to begin. If so, the time until now does not count as waited."""
+        if self._attempt or self.is_over:
+            return False
+        self._began_at = now
+        return True
+
     def advance(self, now: float, leader: int | None, wait_s: float, is_disk_stuck: bool) -> None:
         """Starts an attempt if one is due, or gives up. Call it once no commit can put new copies on this machine."""
         if self.is_over:

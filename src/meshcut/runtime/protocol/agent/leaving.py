@@ -60,6 +60,8 @@ class Leaving:
         """Goes on with any hand-over of the copies, and returns whether the agent may end."""
         assignment, departure = self._uplink.assignment, self.departure
         if departure and (self.is_released or departure.heirs):
+            if assignment and assignment.is_restoring and self._uplink.leader is not None and departure.put_off(now):
+                return False
             wait_s = self._timing.drain_s
             if assignment and assignment.is_stopping:
                 wait_s = 0.0

@@ -24,6 +24,7 @@ def with_progress(status: m.Status, progress: MachineProgress) -> m.Status:
         checks=dict(progress.checks.by_step),
         saves=tuple(progress.saves.values()),
         failed_saves=progress.failed_saves,
+        late_receiver=progress.late_receiver if progress.is_copying else "",
         room=progress.room,
         save_retries=progress.grant.save_retries,
         confirmed=progress.confirmed,
@@ -106,7 +107,7 @@ def slowdowns(
         if (step := progress.awaited_save) is not None:
             what = "copied to other machines" if step in progress.copying else "saved"
             reason = f"the workers have waited for step {step} to be {what}"
-            yield m.Slowdown(reason, now - progress.moved_at, is_stuck=False)
+            yield m.Slowdown(reason, now - progress.moved_at, is_stuck=False, is_save=True)
 
 
 def worst(found: Iterable[m.Slowdown], timing: m.Timing) -> m.Slowdown | None:

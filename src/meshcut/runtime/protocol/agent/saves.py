@@ -23,10 +23,14 @@ class MachineSaves:
         self._measured_for: object = None
 
     def begin(self, now: float, progress: MachineProgress, leader: int, retained: Retained | None) -> None:
-        """Starts healing for a generation that the machine has just joined, under this coordinator."""
+        """Takes a generation that the machine has just joined, under this coordinator."""
         self._leader = leader
         self._measure_room(now, progress, retained)
-        self._heal(progress)
+
+    def allow_healing(self, progress: MachineProgress) -> None:
+        """Begins the generation's healing, now that no worker needs the links and disks to get its state."""
+        if progress.is_heal_deferred:
+            self._heal(progress)
 
     def follow(self, now: float, progress: MachineProgress, retained: Retained | None) -> None:
         """Takes a new grant: it leaves the saves that have failed elsewhere, and has a changed room measured."""
@@ -109,5 +113,5 @@ class MachineSaves:
     def _heal(self, progress: MachineProgress) -> None:
         """Starts restoring this machine's copies of the kept commits, unless that is done or under way."""
         if (checkpoint := progress.start.checkpoint) and not (progress.is_healed or progress.is_healing):
-            progress.is_healing = True
+            progress.is_healing, progress.is_heal_deferred = True, False
             self._effects.append(s.Heal(checkpoint, progress.generation, self._leader))

@@ -10,6 +10,7 @@ from meshcut.runtime.protocol.coordinator.leadership import Leadership, Phase
 from meshcut.runtime.protocol.coordinator.leases import lease_lengths
 from meshcut.runtime.protocol.coordinator.member import Member
 from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.restoring import Restoring
 from meshcut.runtime.protocol.coordinator.storage_stalls import StorageStalls
 from meshcut.runtime.protocol.coordinator.training import Training
 
@@ -29,6 +30,7 @@ class Assignments:
         failures: Failures,
         departures: Departures,
         stalls: StorageStalls,
+        restoring: Restoring,
         effects: list[s.Effect],
     ) -> None:
         self.heard: list[Member] = []
@@ -36,6 +38,7 @@ class Assignments:
         self._lead, self._membership, self._stragglers = lead, membership, training.stragglers
         self._failures, self._departures, self._stalls, self._effects = failures, departures, stalls, effects
         self._bars, self._keeping, self._serial = training.corruption.bars, training.keeping, 0
+        self._restoring, self._moves = restoring, training.moves
 
     @property
     def is_crowded(self) -> bool:
@@ -107,6 +110,7 @@ class Assignments:
             unrecorded_bars=self._bars.unrecorded,
             is_crowded=self.is_crowded,
             is_transferring=self._stalls.is_transferring,
+            is_restoring=self._restoring.comes_first,
         )
 
     def _assignment_for(
@@ -129,6 +133,8 @@ class Assignments:
             kept=self._keeping.kept if status.slot_offer.known != common.kept_save else None,
             has_partner=member in self._keeping.partners.wards,
             fetch=fetch,
+            lag_s=member.lag_s,
+            preparation=self._moves.preparation_for(member) if lead.running else None,
             recheck=lead.rechecking.order_for(lead.now, status.agent, self.may_recheck(member)),
         )
         return self._with_leave(assignment, member) if status.leaving else assignment

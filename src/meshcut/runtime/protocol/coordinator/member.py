@@ -41,6 +41,8 @@ class Member:
     """The step of the latest commit when a spare last took over from it."""
     rests_until: float = float("-inf")
     """Until then it does not take over from a slow machine, because it was slow itself."""
+    judged_lag_s: float | None = None
+    """This leader's finding for `lag_s`, until the agent has repeated it."""
     leaving_since: float = float("inf")
     barred_until: float | None = None
     """While this is set it gets no ranks, because it raised an error before it had finished any step."""
@@ -60,6 +62,11 @@ class Member:
     def as_machine(self, domain: str = "") -> Machine:
         """Returns the member as the commit log describes it."""
         return Machine(self.status.machine, self.status.copy_address or Address(), self.ranks, domain)
+
+    @property
+    def lag_s(self) -> float:
+        """What it added to a step when it was replaced for being slow, or 0 if it has kept up since."""
+        return self.status.lag_s if self.judged_lag_s is None else self.judged_lag_s
 
     @property
     def is_stuck(self) -> bool:
@@ -101,10 +108,10 @@ def have_room(spares: list[Member], members: list[Member]) -> bool:
     return sum(spare.free_slots for spare in spares) >= sum(len(member.ranks) for member in members)
 
 
-def standing(member: Member) -> tuple[int, ...]:
+def standing(member: Member) -> tuple[float, ...]:
     """Returns how unfit a member is to take ranks."""
     is_useless = member.is_stuck or member.is_set_aside
-    return member.deprioritized, is_useless, member.status.program is None, not member.is_available
+    return member.deprioritized, is_useless, member.lag_s, member.status.program is None, not member.is_available
 
 
 def preference(member: Member) -> tuple[Any, ...]:

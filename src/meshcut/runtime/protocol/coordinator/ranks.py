@@ -30,7 +30,7 @@ class Offer(NamedTuple):
     """The ranks for which it has workers."""
     last: tuple[int, ...] = ()
     """The ranks that it ran last."""
-    standing: tuple[int, ...] = ()
+    standing: tuple[float, ...] = ()
     """Machines for which this is equal are equally fit to work."""
 
 

@@ -15,13 +15,14 @@ from meshcut.runtime.protocol.coordinator.corruption import Corruption
 from meshcut.runtime.protocol.coordinator.decisions import Abort, Decision, End, Tell
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
 from meshcut.runtime.protocol.coordinator.keeping import Keeping
+from meshcut.runtime.protocol.coordinator.late_saves import LateSaves
 from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.member import Member
 from meshcut.runtime.protocol.coordinator.membership import Membership
+from meshcut.runtime.protocol.coordinator.moves import Moves
 from meshcut.runtime.protocol.coordinator.pacing import BucketInterval, CheckpointInterval, StepWindow
 from meshcut.runtime.protocol.coordinator.planned_ends import Party, PlannedEnds
 from meshcut.runtime.protocol.coordinator.resizing import Resizing
-from meshcut.runtime.protocol.coordinator.slow_machines import SlowMachines
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
 from meshcut.runtime.protocol.messages import Cause, Fault
 from meshcut.runtime.protocol.metrics import to_json
@@ -44,15 +45,16 @@ class Training:
         self.doubts = Doubts()
         self.keeping = Keeping(membership, commits, self.interval)
         self.stragglers = Stragglers(membership, config.stall_limit_s, effects)
+        self.late_saves = LateSaves(membership, effects)
         self.corruption = Corruption(membership, commits, log_queue, effects)
         self.resizing = Resizing(now, config, membership, effects)
-        self._slow_machines = SlowMachines(membership, config, effects)
+        self.moves = Moves(membership, config, commits, self.interval, effects)
         self._membership, self._commits, self._log_queue, self._effects = membership, commits, log_queue, effects
 
     def adopt(self, config: CoordinatorConfig) -> None:
         """Takes the settings of a new generation."""
-        self.stragglers.stall_limit_s, self._slow_machines.program = config.stall_limit_s, config.program
-        self._slow_machines.has_stages = config.has_stages
+        self.stragglers.stall_limit_s = config.stall_limit_s
+        self.moves.adopt(config)
 
     def begin(
         self,
@@ -100,7 +102,7 @@ class Training:
         if commits.log and not commits.is_going_back:
             state.confirming.committed(commits.log, bool(config.copies))
         state.pair_machines([member.ranks for member in working])
-        self._slow_machines.begin_generation()
+        self.moves.begin(state)
         self.corruption.begin(config, state, frozenset(self.doubts.steps))
         return state
 
@@ -181,6 +183,7 @@ class Training:
         """Commits the oldest complete save, and grants more steps."""
         window, commits = state.window, self._commits
         is_ending = window.run_until == window.last_step if is_stopping else state.ends.has_leavers
+        is_ending |= Party.MOVE in state.ends and not is_stopping
         if self._admit_saves(now, state) | (is_ending and state.call_off_superseded(now)):
             yield Tell.WORKING
         yield from self._grant_set_batches(now, config, state, is_stopping)
@@ -217,14 +220,14 @@ class Training:
         if state.rescue and state.start.step not in window.saves:
             yield Abort(Fault(Cause.MOVE, f"step {state.start.step} cannot be saved, so the run goes back"))
             return
-        yield from self._move_ranks(now, state)
+        yield from self.moves.review(now, state, is_healed)
         yield from self._grow(state)
         if state.ends.is_reached or state.bad_step or (config.stops_on_nan and state.unlogged_nans):
             return
         self.keeping.review(now, window.finished)
         window.note_healing(now, bool(config.copies) and not is_healed)
         had_skipped_save = window.has_skipped_save
-        if window.extend(now, state.batches_until, may_end_soon=self._slow_machines.may_move_soon):
+        if window.extend(now, state.batches_until, may_end_soon=self.moves.is_near):
             commits.discard_failed_save(state)
             self._admit_saves(now, state)
             yield Tell.WORKING
@@ -288,20 +291,6 @@ class Training:
         """Returns whether every working machine has all its copies of the kept commits."""
         statuses = (member.status for member in self._membership.working)
         return all(status.joined == state.generation and status.is_healed for status in statuses)
-
-    def _move_ranks(self, now: float, state: GenerationState) -> Iterator[Decision]:
-        """Asks for a save when slow machines are to give way, and ends the generation once that is committed."""
-        window, committed = state.window, self._commits.step or 0
-        if not state.to_move and (members := self._slow_machines.to_move(now, window, committed)):
-            state.to_move = members
-            state.ends.ask(Party.MOVE)
-            yield Tell.WORKING
-        if state.ends.is_settled(Party.MOVE):
-            members, state.to_move, step = state.to_move, [], state.ends.withdraw(Party.MOVE)
-            # If the save has failed or the spare has gone, training goes on where it is.
-            is_saved = committed == step and not state.confirming.has_given_up
-            if is_saved and self._slow_machines.carry_out(now, members, committed):
-                yield Abort(Fault(Cause.MOVE, "the ranks of a slow machine move to a spare"))
 
     def _grow(self, state: GenerationState) -> Iterator[Decision]:
         """Asks for a save when a larger mesh can be filled, and ends the generation once that is committed."""

@@ -5,6 +5,8 @@ not the lines of events.jsonl, which a state machine asks for with the effect `R
 """
 
 from meshcut.runtime.protocol.events.agent import (
+    BasesFetched,
+    BeginCopies,
     CallOff,
     ChildExited,
     ChildSaid,
@@ -17,6 +19,7 @@ from meshcut.runtime.protocol.events.agent import (
     CopyFetched,
     Discard,
     FetchAdditionFor,
+    FetchBases,
     FetchProgram,
     FetchSlots,
     FreeCopies,
@@ -32,6 +35,7 @@ from meshcut.runtime.protocol.events.agent import (
     Probed,
     ProgramFetched,
     Quit,
+    ReceiverLate,
     Refilling,
     Replicate,
     Replicated,

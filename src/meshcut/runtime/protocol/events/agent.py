@@ -14,6 +14,7 @@ from meshcut.runtime.protocol.messages import (
     FromChild,
     FromCoordinator,
     Message,
+    Preparation,
     Slot,
     SlotCopy,
     WantsAddition,
@@ -148,6 +149,12 @@ class Replicated(Event, frozen=True):
     is_called_off: bool = False
 
 
+class ReceiverLate(Event, frozen=True):
+    """The copying that Replicate has begun waits for a machine that has proved slow to receive, or with "" for none."""
+
+    name: str
+
+
 class Refilling(Event, frozen=True):
     """Copies have vanished from the machine's disk. They are being restored, and until then Replicate has no answer."""
 
@@ -166,6 +173,12 @@ class Healed(Event, frozen=True):
     """Whether the error is that of this machine's disk."""
     room: int | None = None
     """After an error, how many more saves that disk can take, if it says."""
+
+
+class BasesFetched(Event, frozen=True):
+    """The answer to FetchBases. Whatever could not be fetched is left to the restore and the healing."""
+
+    serial: tuple[int, int]
 
 
 class HandedOver(Event, frozen=True):
@@ -266,6 +279,14 @@ class Replicate(Effect, frozen=True):
     """The coordinator to ask for the kept commits, should some have vanished from this machine's disk."""
 
 
+class BeginCopies(Effect, frozen=True):
+    """Begin to copy the shards that are written first. It has no answer, and Replicate or CallOff follows."""
+
+    placement: Placement
+    save: Save
+    checksums: dict[int, int]
+
+
 class CallOff(Effect, frozen=True):
     """Leave the copying that Replicate has begun. That still gets its answer."""
 
@@ -278,6 +299,13 @@ class Heal(Effect, frozen=True):
     generation: int
     coordinator: int
     """The coordinator to ask for the older commits."""
+
+
+class FetchBases(Effect, frozen=True):
+    """Carry out a preparation, in place of any earlier one. The answer is BasesFetched."""
+
+    preparation: Preparation
+    coordinator: int
 
 
 class HandOver(Effect, frozen=True):

@@ -10,6 +10,7 @@ from meshcut.runtime.protocol.messages.between_machines import (
     MadeAgain,
     MakeAgain,
     Outcome,
+    Preparation,
     StandingBy,
     Status,
     StopRun,

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from meshcut.commits import LogExtent, Placement, Retained, Save
+from meshcut.commits import LogExtent, Machine, Placement, Retained, Save
 from meshcut.commits.records import Bar
 from meshcut.job.hashes import DataRecord
 from meshcut.rpc import Address
@@ -107,6 +107,10 @@ class Status(Message, frozen=True, omit_defaults=True):
     log_extent: LogExtent = LogExtent()
     """How far the commit log is known to have come. It reveals a log that has lost entries."""
     slot_offer: SlotOffer = SlotOffer()
+    lag_s: float = 0.0
+    """The latest `Assignment.lag_s`."""
+    prepared: tuple[int, int] | None = None
+    """The serial of the last `Preparation` that it has carried out."""
     joined: int = 0
     """The latest generation that the machine has joined. The remaining fields are about that generation."""
     finished: int = 0
@@ -130,6 +134,8 @@ class Status(Message, frozen=True, omit_defaults=True):
     saves: tuple[SaveReport, ...] = ()
     failed_saves: tuple[int, ...] = ()
     """The steps whose saves have failed here, even if some worker is still writing."""
+    late_receiver: str = ""
+    """The machine that its oldest unfinished save waits for, if that one has proved slow to take copies."""
     room: Room | None = None
     """That of its local disk, once it has been measured."""
     save_retries: int = 0
@@ -192,6 +198,16 @@ class Heirs(msgspec.Struct, frozen=True):
     serial: tuple[int, int]
     """The leader's generation, and a number that grows whenever it names other machines."""
     placement: Placement
+
+
+class Preparation(msgspec.Struct, frozen=True):
+    """Tells a spare to fetch the bases of the latest commit that it will need once it has taken over in a move."""
+
+    serial: tuple[int, int]
+    """The leader's generation, and a number that grows with each preparation."""
+    placement: Placement
+    """The one that is expected after the move."""
+    leaving: tuple[Machine, ...]
 
 
 class MadeAgain(Message, frozen=True):
@@ -288,6 +304,11 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """Whether the leader has so many machines that any status is to stand in for the next heartbeat."""
     is_transferring: bool = False
     """Whether that is so of any machine's status. Whoever waits may be waiting for it, so no deadline runs."""
+    is_restoring: bool = False
+    """Whether workers are getting their state, so that healing and hand-overs should leave them the links and disks."""
+    lag_s: float = 0.0
+    """If it was replaced for being slow, what it added to a step then. The agent keeps this for the next leader."""
+    preparation: Preparation | None = None
 
 
 class StandingBy(Message, frozen=True):

@@ -64,6 +64,8 @@ class Slowdown(msgspec.Struct, frozen=True):
     """Whether it makes no progress at all. Only then does the stall limit apply."""
     is_batch: bool = False
     """Whether it is a wait for a batch, which says nothing against the machine's disk."""
+    is_save: bool = False
+    """Whether it is a wait for a save. That says something of this machine only once most others have finished."""
 
     def __str__(self) -> str:
         return f"{self.reason} for {self.lasted_s:.0f} s"
@@ -79,6 +81,7 @@ class Cost(enum.StrEnum):
     FROZEN = "it is paused for"
     LINK = "its link is busy for"
     DISK = "its workers wait for its disk for"
+    COPIES = "its workers wait for the copies of its shards for"
     BATCHES = "its workers wait for its batches for"
     LOADING = "it makes a batch in"
     """This only limits `BATCHES`. Where all loaders are equally slow, the one that began last gets all the waiting."""
