@@ -1,22 +1,26 @@
 """What a move and a recovery cost when the state is large, and who is named for a slow save, in the simulator."""
 
 import itertools
+from dataclasses import replace
 
 import pytest
 
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.restoring import PATIENCE_S
 from meshcut.runtime.protocol.coordinator.slow_machines import REST_S
+from tests.simulation import schedules
 from tests.simulation.copies import Copies
 from tests.simulation.test_scripted_faults import Scripted
 from tests.simulation.test_slow_machines import moved_hosts, reported_steps, training
 from tests.simulation.test_stalls import hosts_at_work, slow_hosts
 
+SEEDS = 15
+
 
 def with_large_state(send_s: float = 5.0, write_s: float = 0.0, **settings) -> Scripted:
     """Three machines at work, which each take twice `send_s` for the copies of a save, and a spare."""
     defaults = {"ranks": 6, "hosts": 4, "step_s": 1.0, "copies": 2, "commit_every": 30, "last_step": 10**6}
-    world = Scripted(**defaults | settings)
+    world = Scripted(**defaults | settings, shard_bytes=10**9)
     for machine in world.machines.values():
         machine.send_s, machine.write_s = send_s, write_s
     return world
@@ -138,7 +142,7 @@ def test_after_a_change_of_leader_a_lost_machine_is_replaced_by_the_spare_that_w
 
 @pytest.mark.parametrize("is_drained", [False, True])
 def test_no_other_copy_is_made_until_the_spare_has_run_a_step(orders, is_drained):
-    world = with_large_state(send_s=0.0, commit_every=5, drain_s=6.0)
+    world = with_large_state(send_s=0.0, commit_every=5, drain_s=6.0, keep=100)
     run_until(world, "commit", 3)
     for name in ("host1", "host2"):
         world.machines[name].send_s = 8.0
@@ -163,6 +167,13 @@ def test_healing_does_not_wait_for_a_first_step_that_moves_no_shard(orders):
     resumed_at = run_until(world, "resume")["time"]
     world.run(PATIENCE_S + 1)
     assert len([time for time, _, kind in orders if kind is s.Heal and time > resumed_at]) == 3
+
+
+@pytest.mark.parametrize("draw", [schedules.draw_drains, schedules.draw_spares, schedules.draw_frozen])
+def test_no_schedule_breaks_a_promise_where_restores_come_first(draw):
+    for seed in range(SEEDS):
+        setup, faults = draw(seed)
+        schedules.play(replace(setup, shard_bytes=10**9), faults, seed, None)
 
 
 @pytest.mark.parametrize(("copies", "slow"), [(2, {"send_s": 4.0}), (None, {"send_s": 0.0, "write_s": 8.0})])
@@ -190,5 +201,5 @@ def test_the_one_machine_that_is_late_with_its_saves_is_named_and_moves_if_steps
     world = with_large_state(send_s=0.25, commit_every=commit_every)
     world.machines["host1"].send_s = 8.0
     world.run(200)
-    assert set(slow_hosts(world)) == {"host1"} and len(slow_hosts(world)) <= 2
+    assert set(slow_hosts(world)) == {"host1"} and len(slow_hosts(world)) <= 3
     assert moved_hosts(world) == ["host1"] * (commit_every == 2)

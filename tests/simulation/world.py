@@ -72,6 +72,8 @@ class Setup:
     links: ExpectedLinks | None = None
     periods: tuple[int, ...] = ()
     """The state has one more leaf for each of these, which changes only once in that many steps."""
+    shard_bytes: int = 0
+    """How large the coordinators take a shard to be."""
     compacts: bool = False
     is_metered: bool = False
     """Whether the coordinators' work takes time, as work.py counts it."""
@@ -274,6 +276,7 @@ class World:
             stall_limit_s=setup.stall_limit_s,
             stops_on_nan=setup.stops_on_nan,
             links=setup.links,
+            shard_bytes=setup.shard_bytes,
             machine=self.coordinator_hosts[index].name,
             log_length_at_start=self.log_length,
             generation_at_start=self.coordinator_hosts[index].generation_at_start or 0,

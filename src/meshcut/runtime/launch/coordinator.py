@@ -42,6 +42,7 @@ def coordinator_setup(
         rank_order=tuple(bundle.target.placement(bundle.mesh)),
         last_step=training.steps,
         copies=None if storage.is_shared else policy.copies,
+        shard_bytes=sum(leaf.block_bytes for leaf in bundle.state),
         needed_bytes=prepared.needed_bytes,
         are_saves_dear=storage.are_saves_dear,
         index=cluster.coordinators.index(cluster.listen) if cluster.coordinators else 0,

@@ -88,6 +88,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """The last step of the present plan, if another follows it."""
     min_workers: int | None = None
     shrink_after_s: float = SHRINK_AFTER_S
+    shard_bytes: int = 0
+    """How much of the state a worker holds."""
     needed_bytes: int = 0
     """For a new run, the room without which one copy of its saves could not go on being committed."""
 

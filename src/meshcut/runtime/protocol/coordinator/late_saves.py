@@ -16,6 +16,8 @@ from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.events import Effect, Record
 from meshcut.runtime.protocol.messages import Timing
 
+LEAST_WAIT_S = Timing().slow_s + 2 * Timing().heartbeat_s
+"""A disk that is stuck has been reported as such by then."""
 LEAST_LATE_S = 10.0
 """While the steps go on, a machine is named only once it is this far behind most."""
 
@@ -52,7 +54,7 @@ class LateSaves:
         self._most_saved_at = min(self._most_saved_at, now)
         usual_s, late_s = self._most_saved_at - self._began_at, now - self._most_saved_at
         for member in saving:
-            if member in waits and late_s >= min(usual_s, Timing().slow_s):
+            if member in waits and waits[member].lasted_s >= LEAST_WAIT_S and late_s >= min(usual_s, Timing().slow_s):
                 self._name(member, str(waits[member]))
             elif late_s >= max(usual_s, LEAST_LATE_S) and len(working) > 1 and _is_at_its_save(member, state):
                 lasted_s = now - self._began_at

@@ -19,6 +19,8 @@ from meshcut.runtime.protocol.coordinator.leadership import Leadership
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.storage_stalls import StorageStalls
 
+LEAST_SHARD_BYTES = 1 << 20
+"""The copies of smaller shards are made too soon to hold up a restore."""
 PATIENCE_S = 5.0
 """How long the others wait while no bytes move, as when workers connect or run a long first step."""
 
@@ -37,7 +39,7 @@ class Restoring:
     def comes_first(self) -> bool:
         """Whether other copying has to wait."""
         lead = self._lead
-        if not lead.config.copies or (self._is_over and self._stage == (lead.generation, bool(lead.running))):
+        if not self._matters or (self._is_over and self._stage == (lead.generation, bool(lead.running))):
             return False
         if lead.is_stopping or lead.is_trained or lead.commits.step is None or self._failures.keep_coming:
             return False
@@ -46,12 +48,16 @@ class Restoring:
             return state.window.finished == state.start.step and not state.start.kept and not state.ends.is_reached
         return not self._is_short
 
+    @property
+    def _matters(self) -> bool:
+        return bool(self._lead.config.copies) and self._lead.config.shard_bytes >= LEAST_SHARD_BYTES
+
     def review(self) -> Iterator[Decision]:
         """Tells the agents when the wait is over."""
         lead = self._lead
         if self._stage != (stage := (lead.generation, bool(lead.running))):
             self._stage, self._moved_at, self._is_over = stage, lead.now, False
-        if self._is_over or not (lead.generation and lead.config.copies):
+        if self._is_over or not (lead.generation and self._matters):
             return
         self._is_short = not lead.running and self._membership.is_short
         if lead.running and self._stalls.is_transferring:
