@@ -208,3 +208,9 @@ All runs that reached step 10 have the same digest there, in both releases, and 
 | Its commit | 29.6 | 29.6 | 29.6 | 5% | 6% | 6% | 83% |
 
 In a traced step the median worker computes for 0.49 s and waits for 2.99. The slowest machine computes for 1.36 s, while its host takes 55% of its time.
+
+## With the true amount of state
+
+**The question.** With 430 MB for each worker, 0.3.0 kept 9% of its throughput on 64 machines. What do a save, a killed worker, a lost machine and a slow one cost now,
+and where does that time go? One host has neither the disks nor the links: a save puts 6.9 GB on each machine's disk, and sends 3.45 GB from each.
+Sixteen machines show that, since each does the work that it would do as one of 64. Only 64 show the tail of 512 workers, and their step, so those run once, at the end.
