@@ -214,3 +214,38 @@ In a traced step the median worker computes for 0.49 s and waits for 2.99. The s
 **The question.** With 430 MB for each worker, 0.3.0 kept 9% of its throughput on 64 machines. What do a save, a killed worker, a lost machine and a slow one cost now,
 and where does that time go? One host has neither the disks nor the links: a save puts 6.9 GB on each machine's disk, and sends 3.45 GB from each.
 Sixteen machines show that, since each does the work that it would do as one of 64. Only 64 show the tail of 512 workers, and their step, so those run once, at the end.
+
+The job is `benchmarks/ballast.py`, with default flags and local disks. Each machine is virtual, with 4 cores for its 8 workers, 16 GB of memory and 24.7 GB of free disk. One more machine leads and runs etcd, and there is no standby.
+`benchmarks/phases/goodput.py` makes the tables. A lost machine is cut off from all others for good, and a slow one loses two thirds of each core to `slow_down.py`.
+
+### The limits
+
+The traffic goes through tunnels on the machines' own cores, so a link's rate depends on what the host leaves of them. These are plain TCP streams, with all 16 machines sending at once and no steps.
+
+| MB/s out of a machine, to | 1 receiver | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| The median machine, with half of its cores busy | 292 | 329 | 358 | 375 |
+| The slowest, whose host takes 13% to 22% | 99 | 110 | 174 | 143 |
+
+So a save's 3.45 GB need 10 s on the median link, and **20 s on the slowest**, if that has several receivers. A disk writes 2.0 GB/s and reads 4.7, so disks do not matter. A spare needs 8 to 10 s to take in its own shards.
+
+### Before, on 16 machines
+
+This is 4c7b25b0, with three spares. A step took 2.3 s outside saves. All 104 reports of steps were right. **In the 307 s from the first fault the run went from step 47 to step 32,** so it kept nothing, and we ended it there.
+
+| A save, until a machine has its copies | Half, s | 90%, s | Last, s | Worst step meanwhile, s | Computing | Kernel | Disk | Taken by the host | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Step 4 | 21 | 45 | 67 | 6.4 | 40% | 21% | 2% | 5% | 32% |
+| Step 5, which waited for it | 81 | 98 | 131 | 6.4 | 40% | 18% | 1% | 5% | 36% |
+| Step 13, for a move, with the steps stopped | 20 | 49 | 63 | | 10% | 16% | 2% | 7% | 65% |
+
+The shares are of all cores, up to the 90%. The last machines were always the receivers of the same two senders, whose hosts took 11% to 24% of their time, and which sent 60 to 70 MB/s.
+
+| Fault | At step | Back to | To the next step, s | Why |
+|---|--:|--:|--:|---|
+| A worker is killed | 47 | 5 | 5 | There was no room for two slots. The first saves were priced at 5 ms, and the next was then put off for minutes |
+| A machine is lost | 35 | 5 | 32 | 5 s to notice. The spare took in 8 GB before its own 3.5 GB were whole |
+| No fault | 13 | | 94 | That spare, busy with its copies, was called slow. It and another machine were moved, which used up the spares |
+| A machine turns slow | 13 | | | No spare was left, so steps took 4.7 s from then on |
+
+**Wrong guess.** We expected the saves' cost to the steps to decide. The age of the last commit decided: two faults threw away 72 steps, or 170 s.

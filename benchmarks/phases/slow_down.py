@@ -1,6 +1,6 @@
 """Makes this machine slow, by taking two thirds of every core in short bursts, until it is ended. It needs root.
 
-    python benchmarks/phases/slow_down.py
+python benchmarks/phases/slow_down.py
 """
 
 import multiprocessing
