@@ -43,5 +43,28 @@ It found one hole in the first version of this design. An old leader asked only 
 
 ## What is left
 
-If the old leader reaches no sealed machine and is given new ones, it goes on, and there are two histories. So there are if a second operator, whose hosts.json is old, submits to the old etcd while all the newer hosts are off.
-From that side, either is the plain replacement of a lost rack. Only a witness outside the run's machines could tell.
+Two cases still let a run go on from an older step: a machine that is left out of `--from`, and an old etcd that is given new machines. A second operator's old hosts.json is the second case.
+
+**No rule can prevent them.** Take racks a and b, with etcd in a, and three histories after step 2:
+
+| History | What a sees | What b sees | What is promised |
+|---|---|---|---|
+| 1. b is destroyed, and c joins a | b is silent, c joins | nothing | a and c commit step 3 |
+| 2. a is destroyed, and the log is restored from b | nothing | a is silent, `restore --from b` | the run goes on from step 2 |
+| 3. The link is cut, and both happen | as in 1 | as in 2 | |
+
+Each side of 3 gets exactly the messages of 1 or 2, and has the same disk, so it does the same. If c comes first, step 3 is passed over. If `restore` comes first, there are two histories.
+More racks do not help, since they can be lost and replaced one at a time. So either promise must go, or a witness outside both racks must answer, and then the run needs a third place that is never lost.
+
+| Option | Verdict |
+|---|---|
+| `restore` needs `--step` whenever any machine is missing | No. A machine is missing after every loss, so every restoration would be refused, and the operator would repeat the step that the refusal names. That flag also overrides the doubts that are real |
+| A newcomer needs `copies` old domains, or the operator's word that the rack is lost | No. No rack of two could be replaced unattended, and a wrong word gives the same loss |
+| Each disk notes whether it saw the leader go, or went first | No. A cut link looks like the leader's loss, and a power cut of both racks like going first |
+| **Record what the restoration assumed, and hold each disk against it** | Yes. It prevents neither case, but [the commit is no longer deleted](bugs/restored_run_deletes_a_commit_that_it_was_not_told_of.md), and the first contact names it |
+
+The first three were reasoned out, and not built. The hard part of the last is a commit that the old leader wrote and could not confirm. Every rack that was only cut off may have one, and must still rejoin.
+The notes beside the shards tell the two apart, but are written just after the report. So a commit also counts if its roster is among the skipped entries, which takes a machine that the restoration did not know.
+That can refuse a disk needlessly, if a machine joined and a commit was written in the moment before the cut. Naming the step ends that too.
+
+tests/simulation/log_lapses.py plays such histories, 40 in CI, and finds five planted mistakes. Among them are counting only the notes, and counting every commit.

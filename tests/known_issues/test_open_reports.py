@@ -3,45 +3,14 @@
 import os
 import signal
 import sys
-import textwrap
 import time
 
-from meshcut.commits import open_log
 from meshcut.runtime import read_events
 from tests.known_issues.support import STILL_OPEN, shows
-from tests.runtime.commands import eventually, train
+from tests.runtime.commands import eventually, in_service, train
 from tests.support.processes import Popen, family_of, kill_all
 
 pytestmark = STILL_OPEN
-
-
-def in_service(folder, service, patch):
-    """Returns a command's prefix under which one of its services runs some code first."""
-    code = f"import sys\nif 'meshcut.runtime.services.{service}' in sys.orig_argv:\n"
-    (folder / "sitecustomize.py").write_text(code + textwrap.indent(textwrap.dedent(patch), "    "))
-    return "env", f"PYTHONPATH={os.pathsep.join([str(folder), *sys.path])}"
-
-
-def test_a_killed_coordinators_committed_steps_are_in_the_history(tmp_path):
-    """The first coordinator's appends are slow from its fourth step on."""
-    patch = f"""
-    import os, time
-    from meshcut.runtime.history import events, writer
-    def append(run_dir, data, run_id, real=events.append_lines):
-        if b'"event":"step","step":4,' in data and not os.path.exists({str(tmp_path / "slow")!r}):
-            os.mkdir({str(tmp_path / "slow")!r})
-            time.sleep(600)
-        return real(run_dir, data, run_id)
-    events.append_lines, writer.STALL_S = append, 600
-    """
-    flags = "--commit-every", 1, "--set", f"hurry={tmp_path / 'hurry'}"
-    with train(
-        tmp_path / "run", *flags, mesh="data=1,model=1", prefix=in_service(tmp_path, "coordinator", patch)
-    ) as run:
-        eventually(lambda: (tmp_path / "slow").exists() and getattr(open_log(run.run_dir).latest, "step", 0) > 4)
-        os.kill(run.pid("coordinator_started"), signal.SIGKILL)
-        run.await_event("commit", run.await_event("resume")["time"])
-        shows(4 not in [event["step"] for event in run.events("step")])
 
 
 LOOP = """

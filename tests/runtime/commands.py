@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import sys
 import tempfile
+import textwrap
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -109,6 +111,13 @@ class Command(contextlib.AbstractContextManager):
 
 def train(run_dir: Path, *arguments, steps: int = STEPS, mesh: str = "data=2,model=2", job=JOB, prefix=()) -> Command:
     return Command("train", job, "--mesh", mesh, "--steps", steps, "--json", *arguments, run_dir=run_dir, prefix=prefix)
+
+
+def in_service(folder, service, patch):
+    """Returns a command's prefix under which one of its services runs some code first."""
+    code = f"import sys\nif 'meshcut.runtime.services.{service}' in sys.orig_argv:\n"
+    (folder / "sitecustomize.py").write_text(code + textwrap.indent(textwrap.dedent(patch), "    "))
+    return "env", f"PYTHONPATH={os.pathsep.join([str(folder), *sys.path])}"
 
 
 def is_gone(process: psutil.Process) -> bool:

@@ -60,6 +60,41 @@ def test_python_refuses_several_machines_with_no_room_and_changes_nothing(tmp_pa
     assert api.train(JOB, cluster=api.Cluster(rehearsal=False), **options).committed_step == 1, "one machine"
 
 
+def flags_of(folder, name):
+    return "--secret-file", folder / "secret", "--workers", 1, "--machine", name, "--failure-domain", name
+
+
+@contextlib.contextmanager
+def leading(folder, name, cluster, steps):
+    """Yields a command that leads, and a function that starts another machine's agent."""
+    address, etcd = f"127.0.0.1:{free_ports(1)}", (*cluster.settings(0).flags.split(), "--etcd-name", "run")
+    flags = *etcd, "--listen", address, *flags_of(folder, name)
+    with train(folder / name, *flags, mesh="data=2,model=1", steps=steps) as run:
+        yield (
+            run,
+            lambda name: Command("agent", "--coordinators", address, *flags_of(folder, name), run_dir=folder / name),
+        )
+
+
+def run_on(folder, leader, other, cluster, steps):
+    with leading(folder, leader, cluster, steps) as (run, start_agent), start_agent(other) as agent:
+        result = run.result()
+        assert agent.process.wait() == 0
+        return result["state_digest"], [event["step"] for event in run.events("resume")]
+
+
+@contextlib.contextmanager
+def serving(folder, name):
+    """Yields the flags with which a command asks only this machine."""
+    access, served = ("--secret-file", folder / "secret"), f"127.0.0.1:{free_ports(1)}"
+    with subprocess.Popen([*MESHCUT, "serve", folder / name, *access, "--listen", served]) as server:
+        try:
+            eventually(lambda: is_listening(served))
+            yield *access, "--from", served
+        finally:
+            server.kill()
+
+
 @needs_etcd
 def test_a_run_that_was_started_by_hand_goes_on_without_its_leader_and_etcd(tmp_path):
     """Rack 1 has the leader and all of etcd. Only the agent in rack 2 is left."""
@@ -67,31 +102,10 @@ def test_a_run_that_was_started_by_hand_goes_on_without_its_leader_and_etcd(tmp_
 
     Secret.read_or_create(secret)
 
-    def run_on(leader, other, cluster, steps):
-        address = f"127.0.0.1:{free_ports(1)}"
-
-        def flags(name):
-            return "--secret-file", secret, "--workers", 1, "--machine", name, "--failure-domain", name
-
-        etcd = *cluster.settings(0).flags.split(), "--etcd-name", "run"
-        with (
-            train(tmp_path / leader, *etcd, "--listen", address, *flags(leader), mesh=mesh, steps=steps) as run,
-            Command("agent", "--coordinators", address, *flags(other), run_dir=tmp_path / other) as agent,
-        ):
-            result = run.result()
-            assert agent.process.wait() == 0
-            return result["state_digest"], [event["step"] for event in run.events("resume")]
-
     with TrialCluster(tmp_path / "first", size=1) as cluster:
-        digest, _ = run_on("one", "two", cluster, 4)
+        digest, _ = run_on(tmp_path, "one", "two", cluster, 4)
     shutil.rmtree(tmp_path / "one")
-    served = f"127.0.0.1:{free_ports(1)}"
-    survivor = "--secret-file", secret, "--from", served
-    with contextlib.ExitStack() as stack:
-        server = subprocess.Popen([*MESHCUT, "serve", tmp_path / "two", "--secret-file", secret, "--listen", served])
-        stack.callback(server.wait)
-        stack.callback(server.kill)
-        eventually(lambda: is_listening(served))
+    with serving(tmp_path, "two") as survivor:
         assert meshcut_json("status", tmp_path / "two", *survivor)["state_digest"] == digest
         meshcut("export", tmp_path / "two", out, *survivor)
         assert load_file(out)["count"] == 4
@@ -99,9 +113,33 @@ def test_a_run_that_was_started_by_hand_goes_on_without_its_leader_and_etcd(tmp_
             etcd = cluster.settings(0).flags.split()
             assert "--from" in meshcut("restore", tmp_path / "two", *etcd, "--secret-file", secret, exit_code=2)
             assert "with step 4" in meshcut("restore", tmp_path / "two", *etcd, *survivor)
-            digest, resumed = run_on("two", "three", cluster, 8)
+            digest, resumed = run_on(tmp_path, "two", "three", cluster, 8)
     with train(tmp_path / "undisturbed", "--workers-per-machine", 1, mesh=mesh, steps=8) as run:
         assert resumed == [4] and run.result()["state_digest"] == digest
+
+
+@needs_etcd
+def test_a_machine_that_restore_was_not_told_of_keeps_its_later_commit(tmp_path):
+    """c has taken over from b. Then a is lost with etcd, and an operator who knows nothing of c restores from b."""
+    Secret.read_or_create(tmp_path / "secret")
+    with TrialCluster(tmp_path / "first", size=1) as cluster:
+        run_on(tmp_path, "a", "b", cluster, 4)
+        digest, _ = run_on(tmp_path, "a", "c", cluster, 8)
+    shutil.rmtree(tmp_path / "a")
+    with TrialCluster(tmp_path / "second", size=1) as cluster:
+        etcd = cluster.settings(0).flags.split()
+        with serving(tmp_path, "b") as only_b:
+            assert "with step 4" in meshcut("restore", tmp_path / "b", *etcd, *only_b)
+        with leading(tmp_path, "b", cluster, 6) as (_, start_agent), start_agent("c") as agent:
+            assert agent.process.wait() == 2
+            assert "has step 8, which the run's commit log was restored without" in agent.errors
+        with serving(tmp_path, "c") as only_c:
+            meshcut("export", tmp_path / "c", out := tmp_path / "out.safetensors", *etcd, *only_c, "--step", 8)
+            assert load_file(out)["count"] == 8
+    with TrialCluster(tmp_path / "third", size=1) as cluster:
+        with serving(tmp_path, "c") as only_c:
+            meshcut("restore", tmp_path / "c", *cluster.settings(0).flags.split(), *only_c, "--step", 8)
+        assert run_on(tmp_path, "c", "b", cluster, 8)[0] == digest
 
 
 @needs_etcd

@@ -13,7 +13,7 @@ from pathlib import Path
 from meshcut import rpc
 from meshcut.commits import Etcd, LogUnavailable, Machine, Placement, Shards
 from meshcut.commits.log.local_copy import FILE_NAME, GetLog, KeepLog
-from meshcut.commits.replication import restoration
+from meshcut.commits.replication import passed_over, restoration
 from meshcut.commits.replication.log_copier import LogCopier
 from meshcut.commits.replication.survivors import Known, Survivors
 from meshcut.commits.storages.directories import LocalDisks
@@ -177,6 +177,8 @@ class Leader:
 
     def __init__(self, storage: Disks, network: Network):
         self.storage, self.network, self.working = storage, network, []
+        self.refused: set[Host] = set()
+        """The machines whose agents have refused this log, because it would delete a commit."""
         self.log = storage.etcd_as_it_is()
         self.log.begin_generation("leader")
         self.copier = LogCopier(storage, self.log.run_id, network)
@@ -188,6 +190,10 @@ class Leader:
     async def enroll(self):
         """Admits the machines that it reaches. It raises Damaged if one knows more than the log, as the run would."""
         for host in self.network.reached:
+            if passed_over.find_here(host.shards, self.log.identity):
+                self.refused.add(host)
+                host.is_up = False
+                continue
             self.log.require(host.shards.log_extent())
             host.join(self.log.identity)
         present = [host.machine() for host in self.network.reached]
@@ -204,8 +210,8 @@ class Leader:
         await self._send()
         await self.copier.look_for_restoration(self.log.own_roster)
 
-    async def commit(self):
-        """Returns the commit if it is confirmed, and so reported."""
+    async def commit(self, is_noted=True):
+        """Returns the commit if it is confirmed, and so reported. The power may fail before it `is_noted`."""
         if self.copier.restored_on:
             return None
         step = self.log.latest.step + 1 if self.log.latest else 1
@@ -213,7 +219,7 @@ class Leader:
         await self._send()
         if await self.copier.confirm():
             return None
-        for host in set(self.working) & set(self.network.reached):
+        for host in set(self.working) & set(self.network.reached) if is_noted else ():
             host.shards.note_log_extent(self.log.extent)
         return commit
 

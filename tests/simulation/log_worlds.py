@@ -80,6 +80,7 @@ class LogWorld:
             await leader.enroll()
         except Damaged as error:
             raise Broken(f"rejoining: a machine has ended the run: {error}") from None
+        require(not leader.refused, "rejoining: a machine that has no later commit is refused")
         self._has_met |= {(one, other) for one in leader.network.reached for other in leader.network.reached}
 
     async def _commit(self):

@@ -7,14 +7,15 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from meshcut.commits import Disk, LogExtent, Unreachable, last_seen, latest
-from meshcut.commits.log import local_copy
+from meshcut.commits import Damaged, Disk, LogExtent, Unreachable, last_seen, latest
+from meshcut.commits.log import heads, local_copy
 from meshcut.commits.log.reader import LogReader
 from meshcut.commits.records import Roster
-from meshcut.commits.replication import restoration
+from meshcut.commits.replication import passed_over, restoration
 from meshcut.commits.replication.log_copier import LogCopier
 from meshcut.commits.replication.survivors import Known, Survivors
 from tests.simulation.log_copies import Disks, Killed, MemoryEtcd, Story
+from tests.simulation.log_lapses import run_lapse
 from tests.simulation.log_worlds import Broken, run_world
 
 SEEDS = 100
@@ -138,3 +139,44 @@ def test_a_row_whose_number_has_decayed_is_not_taken_for_a_restoration(tmp_path)
     (commit,) = story.train(1, story.a, story.b)
     story.only(story.b)
     assert story.restore(story.b).latest == commit
+
+
+LAPSES = 40
+
+
+def test_a_commit_that_a_restoration_passes_over_is_kept_until_a_step_is_named(tmp_path):
+    for seed in range(LAPSES):
+        run_lapse(seed, tmp_path)
+
+
+def with_any_commit_suspect(shown, skipped, describe=passed_over.describe):
+    return describe(replace(shown, latest=shown.latest and shown.latest._replace(roster_at=shown.latest.at)), skipped)
+
+
+SLIPS = {
+    "an agent does not look": ("deleting", passed_over, "find_here", lambda *_: ""),
+    "a verdict does not look": ("reading", Survivors, "find_passed_over", lambda *_: ""),
+    "only the notes count": ("reading", local_copy._Tables, "latest", lambda _: None),
+    "an unconfirmed commit counts": ("reading", passed_over, "describe", with_any_commit_suspect),
+    "a named step gives up nothing": ("rejoining", heads, "with_step_named", lambda head, _: head),
+}
+
+
+@pytest.mark.parametrize("slip", SLIPS)
+def test_each_slip_is_found(slip, tmp_path, monkeypatch):
+    promise, *patch = SLIPS[slip]
+    monkeypatch.setattr(*patch)
+    with pytest.raises(Broken, match=f"^{promise}"):
+        for seed in range(LAPSES):
+            run_lapse(seed, tmp_path)
+
+
+def test_the_notes_show_a_commit_that_was_passed_over_if_the_copy_is_damaged(tmp_path):
+    story = Story(tmp_path)
+    story.train(2, story.a, story.b)
+    story.train(2, story.a, story.c)
+    story.only(story.b)
+    story.restore(story.b)
+    (story.c.path / local_copy.FILE_NAME).write_bytes(b"damaged" * 1000)
+    with pytest.raises(Damaged, match="has a commit, which the run's commit log was restored without"):
+        latest.open_latest(Disks(story.c.path, story.storage.cluster), "--from-step")

@@ -8,7 +8,7 @@ import typer
 from meshcut import commits, rpc
 from meshcut.cli.etcd import EtcdEndpoints, EtcdName, EtcdTls, Servers, etcd_settings, parse_servers
 from meshcut.commits.latest import find_latest
-from meshcut.commits.replication import restoration
+from meshcut.commits.replication import passed_over, restoration
 from meshcut.commits.replication.receipts import find_receipt
 from meshcut.commits.replication.survivors import LIST_THEM, Survivors
 from meshcut.commits.storages.directories import LocalDisks
@@ -78,5 +78,6 @@ def _restore(storage: LocalDisks, survivors: Survivors, step: int | None) -> str
     except commits.Unreachable as error:
         is_in_doubt = step is None and copied.extent.length and survivors.doubt(copied)
         advice = " Serve their disks too, or name the step with --step." * bool(is_in_doubt)
+        advice = f" {passed_over.advice('--step')}" if survivors.find_passed_over(copied) else advice
         raise commits.Unreachable(f"{error}{advice}") from None
     return f"The commit log is back, {restoration.describe_restored(log)}. Resume as usual."

@@ -4,7 +4,8 @@ Only a positive answer counts:
 
 - The log in its place is the latest if it is the run's, and no record knows of more. The records are the notes beside
   the shards, DIR/etcd.json, the user's cache, a launcher's own note, and the machines' copies. An etcd that is empty,
-  another cluster's or behind any of them has lost the log.
+  another cluster's or behind any of them has lost the log. One that was restored without a machine's commit is not the
+  latest either, until the user names a step.
 - The machines' copies then stand in for it if they are beyond doubt (see replication/survivors.py).
 - Otherwise no log is the latest, and the user must name a step.
 """
@@ -17,6 +18,7 @@ from meshcut.commits import last_seen
 from meshcut.commits.failures import Damaged, LogUnavailable, Unreachable
 from meshcut.commits.log.log import CommitLog
 from meshcut.commits.records import Machine
+from meshcut.commits.replication import passed_over
 from meshcut.commits.replication.survivors import Known, Survivors
 from meshcut.commits.storages import Storage
 from meshcut.commits.storages.directories import LocalDisks
@@ -45,6 +47,10 @@ def open_latest(storage: Storage, flag: str, known: Known = Known(), survivors: 
         survivors.run = survivors.run or log.run_id
         survivors.survey(_machines_of(log))
         seen = survivors.extent
+    if here := passed_over.find_here(storage.shards(), log.identity):
+        raise Damaged(f"{storage.run_dir} {here}. {passed_over.advice(flag)}")
+    if survivors and (found := survivors.find_passed_over(log)):
+        raise Damaged(f"The disk of {found}. {passed_over.advice(flag)}")
     try:
         if seen.exceeds(log.extent):
             log.refresh()  # The run may be training.

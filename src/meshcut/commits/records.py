@@ -44,6 +44,10 @@ NanCounts = tuple[tuple[str, int], ...]
 """The names of leaves, each with a number of NaNs."""
 
 
+Skipped = tuple[tuple[int, int], ...]
+"""Ranges of a log's entries, each from its start up to its stop (see replication/passed_over.py)."""
+
+
 class Identity(msgspec.Struct, frozen=True):
     """What tells a run's directory from other runs' and from copies of itself (see ownership.py)."""
 
@@ -55,6 +59,8 @@ class Identity(msgspec.Struct, frozen=True):
     """The random identifier of that entry's writer."""
     etcd_name: str | None = None
     """The name of the log in etcd, or None if the log is in the directory."""
+    skipped: Skipped = ()
+    """The log's `Head.jumped`."""
 
     @property
     def has_local_disks(self) -> bool:

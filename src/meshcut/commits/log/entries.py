@@ -8,7 +8,7 @@ import msgspec
 import xxhash
 
 from meshcut.commits.log import upgrade
-from meshcut.commits.records import Bar, Commit, Milestones, Nan, Placement, Recheck, Roster, Run, Save
+from meshcut.commits.records import Bar, Commit, Milestones, Nan, Placement, Recheck, Roster, Run, Save, Skipped
 from meshcut.errors import BadInput
 
 FORMAT = 5
@@ -146,6 +146,8 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True, rename={"generation"
     roster_at: int | None = None
     restored_at: int | None = None
     """The entry with which the log went on when it was last restored from its copies. It counts as a rollback."""
+    jumped: Skipped = ()
+    """The entries that restorations have skipped since a user last named a step. They are taken to hold no commit."""
 
 
 Body = (

@@ -45,9 +45,9 @@ def after_rollback(head: Head) -> Head:
 def with_machines_of(head: Head, earlier: Head) -> Head:
     """Returns an earlier head with what no way back may undo: who leads, and which machines keep the log."""
     earlier = replace(earlier, generation=head.generation, leader=head.leader, named_ms=head.named_ms)
-    return replace(earlier, roster_at=head.roster_at, restored_at=head.restored_at)
+    return replace(earlier, roster_at=head.roster_at, restored_at=head.restored_at, jumped=head.jumped)
 
 
 def with_step_named(head: Head, now_ms: int) -> Head:
     """Returns the head once a user has named the step to go on from."""
-    return replace(head, named_ms=max(now_ms, head.named_ms + 1))
+    return replace(head, named_ms=max(now_ms, head.named_ms + 1), jumped=())

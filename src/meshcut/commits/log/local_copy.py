@@ -17,7 +17,7 @@ import threading
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 
@@ -69,6 +69,15 @@ class ShowLog(msgspec.Struct, tag=True):
     """The copy first promises to take nothing more from a log that has not reached this index."""
 
 
+class LatestCommit(NamedTuple):
+    """The last commit in a copy, which may never have been confirmed."""
+
+    step: int
+    at: int
+    roster_at: int
+    """The entry that lists the machines which could confirm it, or -1."""
+
+
 class LogShown(msgspec.Struct, tag=True):
     """A summary of one machine's copy."""
 
@@ -84,6 +93,8 @@ class LogShown(msgspec.Struct, tag=True):
     seen: LogExtent = LogExtent()
     """How far the log has come by the notes beside the shards."""
     lacks: tuple[int, ...] = ()
+    latest: LatestCommit | None = None
+    """Only the answer to `ShowLog` has it."""
 
     @property
     def extent(self) -> LogExtent:
@@ -136,11 +147,12 @@ class LocalLogCopy:
         if not os.path.exists(self._path):
             return LogShown(sealed=era_of(seen.length), seen=seen)
         with self._opened(request.run) as copy:
-            if not request.seals_below:
-                return copy.summary(seen)
+            shown = msgspec.structs.replace(copy.summary(seen), latest=copy.latest())
+        if not request.seals_below:
+            return shown
         with self._opened(request.run, writes=True) as copy:
             copy.set_fact("sealed", max(request.seals_below, copy.fact("sealed", 0)))
-            return copy.summary(seen)
+            return msgspec.structs.replace(copy.summary(seen), latest=copy.latest())
 
     def read(self, request: GetLog) -> LogPart:
         """Returns a part of the copy."""
@@ -282,6 +294,13 @@ class _Tables:
         with contextlib.suppress(Damaged):
             return LogReader(self, skip_damaged=True).extent.committed
         return 0
+
+    def latest(self) -> LatestCommit | None:
+        with contextlib.suppress(Damaged, ValueError):
+            if (at := LogReader(self, skip_damaged=True).latest_at) is not None:
+                head = entries.decode(self.read(at) or b"", at).head
+                return head.latest and LatestCommit(head.latest.step, at, head.roster_at or -1)
+        return None
 
     def sweep(self) -> None:
         """Deletes a few entries that nobody needs, as the leader does in etcd."""

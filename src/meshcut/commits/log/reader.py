@@ -154,7 +154,7 @@ class LogReader(EntryCache):
         if not self.run_id or not self._length:
             return None
         index, writer = self._head_entry
-        return Identity(self.run_id, index, writer, self._etcd_name)
+        return Identity(self.run_id, index, writer, self._etcd_name, self._head.jumped)
 
     @property
     def started_at(self) -> float | None:

@@ -6,7 +6,8 @@
 4. It writes the log into etcd.
 
 That entry lies far beyond the old log's end, and counts as a rollback. So a machine that the user has done without can
-rejoin like any old disk. Each step may be repeated after any failure.
+rejoin like any old disk. One that nobody knew of keeps any later commit (see passed_over.py). Each step may be repeated
+after any failure.
 """
 
 import secrets
@@ -56,10 +57,10 @@ def restore(storage: LocalDisks, survivors: Survivors, step: int | None = None) 
     """Restores the log, and returns it. It raises Unreachable if that could lose a commit, unless a `step` is named."""
     if storage.run_in_etcd() not in ("", survivors.run):
         raise BadInput(f"etcd knows another run as {storage.etcd.name}. Give this one a new --etcd-name.")
-    is_in_doubt = bool(survivors.doubt(require_certain(survivors, step)))
+    require_certain(survivors, step)
     noted = last_seen.recall(storage.run_dir, survivors.run).committed
     start = era_of(max(survivors.extent.length, noted, storage.floor_in_etcd() + 1)) + JUMP * (
-        JUMPS_IN_DOUBT if is_in_doubt else JUMPS
+        JUMPS if step is None else JUMPS_IN_DOUBT
     )
     if problem := survivors.seal(start):
         raise Unreachable(f"{problem} Mend that, and try again.")
@@ -107,6 +108,7 @@ def _first_entry(log: CommitLog, index: int, heard: list[str], names_step: bool)
     """
     generation = max(log.generation + JUMP, now_ms := time.time_ns() // 10**6)
     head = replace(log.head, generation=generation, leader="", ended_at=None, roster_at=index, restored_at=index)
+    head = replace(head, jumped=(*head.jumped, (log.extent.length, index)))
     head = heads.with_step_named(head, now_ms) if names_step else head
     roster = Roster(tuple(machine for machine in log.roster.machines if machine.name in heard))
     return entries.encode_readable(entries.Entry(entries.FORMAT, index, secrets.token_hex(8), 0, head, roster))

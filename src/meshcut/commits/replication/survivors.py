@@ -28,6 +28,7 @@ from meshcut.commits.log import entries
 from meshcut.commits.log.local_copy import GetLog, KeepLog, LogPart, LogShown, ShowLog
 from meshcut.commits.log.log import CommitLog
 from meshcut.commits.records import LogExtent, Machine, Placement
+from meshcut.commits.replication import passed_over
 from meshcut.commits.shards.peers import Peers, expect
 from meshcut.commits.storages.directories import ROSTER_FILE, LocalDisks
 from meshcut.rpc import Address, ChannelClosed, Secret
@@ -108,6 +109,8 @@ class Survivors(LocalDisks):
         ending = f"The copies of the commit log on {_listed(self.heard)} end with {describe_latest(log)}."
         if silence := self.silence():
             return f"{ending} But a later commit may be on a machine that is listed: {silence}"
+        if found := self.find_passed_over(log):
+            return f"{ending} But {found}."
         missing, placement = self._missing(log), log.last_placement
         if missing and (not placement or len(set(missing.values())) >= placement.copies):
             why = "".join(f" The copy at {source or self.run_dir} {fault}." for source, fault in self._refusals.items())
@@ -120,6 +123,11 @@ class Survivors(LocalDisks):
         if is_noted or self.extent.committed > log.extent.committed:
             return f"{ending} But the run is known to have gone on since, on machines that are out of reach."
         return ""
+
+    def find_passed_over(self, log: CommitLog) -> str:
+        """Names a machine that has a commit which this log was restored without, or returns "" if none was heard."""
+        found = ((shown.machine, passed_over.describe(shown, log.head.jumped)) for shown in self.shown.values())
+        return max((f"{machine or 'a machine'} {what}" for machine, what in found if what), default="")
 
     def silence(self) -> str:
         """Names the listed addresses that give no answer. Their machines may be any, and so may know anything."""

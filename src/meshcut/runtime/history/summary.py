@@ -115,19 +115,28 @@ class Summary(msgspec.Struct):
             if line.event != "step":
                 self._add_other(line, text)
             elif type(line.step) is int and line.metrics:
-                self._add_step(line.step, line.time)
-                metrics = line.metrics
+                self._note_recorded(line.step)
+                if not self._is_late(line.step, line.time):
+                    self._add_step(line.step, line.time)
+                    metrics = line.metrics
         self.first_time, self.last_time = min([self.first_time, *times]), max([self.last_time, *times])
         self.last_metrics = bytes(metrics or self.last_metrics)
         del self.recent_steps[:-RECENT_STEPS]
 
-    def _add_step(self, step: int, time: float) -> None:
-        self.recent_steps.append((step, time))
-        self.waiting, self.has_just_resumed = None, False
+    def _note_recorded(self, step: int) -> None:
         if self.stretches and self.stretches[-1][1] == step - 1:
             self.stretches[-1][1] = step
         else:
             self.stretches.append([step, step])
+
+    def _is_late(self, step: int, time: float) -> bool:
+        """Tells whether a step is one of a killed leader's, which has come after those of its successor."""
+        last_step, last_time = self.recent_steps[-1] if self.recent_steps else (0, -math.inf)
+        return step <= last_step and time < last_time and not self.has_just_resumed
+
+    def _add_step(self, step: int, time: float) -> None:
+        self.recent_steps.append((step, time))
+        self.waiting, self.has_just_resumed = None, False
         while self.nans and self.nans[-1].step >= step:
             self.nans.pop()  # If it recurs, its event follows.
 

@@ -1,5 +1,6 @@
 """Adds a service's events to its machine's history, along with those that other machines mirror to it."""
 
+import asyncio
 import contextlib
 import os
 import threading
@@ -15,6 +16,7 @@ import msgspec
 from meshcut.commits.disk import Disk, sync_ancestors
 from meshcut.runtime.config import HistoryPlace
 from meshcut.runtime.history import events
+from meshcut.runtime.history.backlog import Backlog
 from meshcut.runtime.history.bookmark import MIRRORED, bookmark_at, read_bookmark, write_bookmark
 from meshcut.runtime.history.events import decode_events, encode_event, erase_old_damage, events_path, own_directory
 from meshcut.runtime.history.known_lines import KnownLines, key_of
@@ -44,10 +46,17 @@ class EventWriter:
 
     The first gives `on_refused` the owner's own lines that the disk has refused, since no follower will see them. A
     third does the same for those that a stuck disk holds up.
+
+    The `backlog` is a file in memory that outlives the owner, and has its own lines until they are appended. A writer
+    begins with what the last one has left there, so a process that is killed takes no event along.
     """
 
     def __init__(
-        self, run_dir: str | Path, run_id: str = "", on_refused: Callable[[list[bytes]], object] | None = None
+        self,
+        run_dir: str | Path,
+        run_id: str = "",
+        on_refused: Callable[[list[bytes]], object] | None = None,
+        backlog: str = "",
     ) -> None:
         self.closed = False
         self._on_refused = on_refused
@@ -60,11 +69,14 @@ class EventWriter:
         self._with_gaps: set[str] = set()
         """The sources of which the disk has refused lines since they last asked where to go on."""
         self._noted: dict[str, HistoryPlace] = {}
-        self._queue: list[_Queued] = []
+        self._backlog = Backlog(backlog)
+        self._queue = [_Queued(line, may_be_known=True, is_own=False) for line in self._backlog.inherited]
         self._unwritten: deque[tuple[float, bytes, Future[None]]] = deque()
         """The owner's recent lines, each with when it was queued and the future of its append."""
         self._queued_bytes = 0
         self._queue_written = _uncancellable_future()
+        self._pending: deque[tuple[float, Future[None]]] = deque()
+        """For each append that has yet to be tried, when its first line was queued, and its future."""
         self._changed = threading.Condition()
         self._all_written = threading.Event()
         self._synced_bytes = 0
@@ -92,6 +104,13 @@ class EventWriter:
             self._queued_places[source] = up_to or self._queued_places.get(source)
             self._enqueue([_Queued(line, may_be_known=True, is_own=False) for line in lines])
 
+    async def catch_up(self, patience_s: float) -> None:
+        """Waits until all that is queued has been appended, or the oldest of it has waited for this long."""
+        with self._changed:
+            pending = list(self._pending)
+        if pending and (left_s := pending[0][0] + patience_s - time.monotonic()) > 0:
+            await asyncio.wait([asyncio.wrap_future(pending[-1][1])], timeout=left_s)
+
     def resume_mirror(self, source: str) -> HistoryPlace | None:
         """Returns the place in a source's history from which it is to send its lines, or None for the beginning."""
         self._with_gaps.discard(source)
@@ -105,10 +124,15 @@ class EventWriter:
         self._writer.join()
         self._all_written.set()
         self._syncer.join()
+        with self._changed:
+            self._backlog.close()
 
     def _enqueue(self, lines: list[_Queued]) -> Future[None]:
         with self._changed:
             self._queue += lines
+            self._backlog.add(b"".join(each.line for each in lines if each.is_own))
+            if lines and not (self._pending and self._pending[-1][1] is self._queue_written):
+                self._pending.append((time.monotonic(), self._queue_written))
             if self._on_refused:
                 self._unwritten += ((time.monotonic(), each.line, self._queue_written) for each in lines if each.is_own)
             self._queued_bytes += sum(len(queued.line) for queued in lines)
@@ -136,6 +160,10 @@ class EventWriter:
                     self._on_refused([each.line for each in batch if each.is_own])
             self._take_back_repeats([each.line for each in batch if each.is_own and each.may_be_known])
             self._mirrored |= {source: at for source, at in places.items() if at and source not in self._with_gaps}
+            with self._changed:
+                self._backlog.replace(b"".join(each.line for each in self._queue if each.is_own))
+                if self._pending and self._pending[0][1] is written:
+                    self._pending.popleft()
             written.set_result(None)
 
     def _without_known(self, batch: list[_Queued]) -> list[bytes]:

@@ -254,6 +254,8 @@ def launch(
     assert log.identity
     timeline_path = _timeline_path(training, bundle, stack)
     setup = coordinator_setup(training, cluster, prepared, log.identity, secret, timeline_path, events_dir)
+    backlog = stack.enter_context(contextlib.closing(processes.MemoryFile("events")))
+    setup = msgspec.structs.replace(setup, backlog_path=backlog.path)
     results = stack.enter_context(contextlib.closing(processes.MemoryFile("plans")))
     setup = msgspec.structs.replace(setup, plans=msgspec.structs.replace(setup.plans, results_path=results.path))
     assert prepared.additions

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from meshcut import commits, rpc
 from meshcut.backends.registry import numerics_differences
+from meshcut.commits.replication import passed_over
 from meshcut.errors import BadInput
 from meshcut.runtime.config import Hello, Welcome
 from meshcut.runtime.protocol.messages import StandingBy
@@ -78,6 +79,12 @@ async def directory_problem(run_dir: str, identity: commits.Identity, timeout_s:
     except commits.WrongDirectory as problem:
         return str(problem)
     return None
+
+
+async def refuse_if_passed_over(machine: str, shards: commits.Shards, identity: commits.Identity) -> None:
+    """Raises BadInput if this disk has a commit that the log was restored without, since the run would delete it."""
+    if identity.skipped and (found := await asyncio.to_thread(passed_over.find_here, shards, identity)):
+        raise BadInput(f"On {machine}, {shards.run_dir} {found}. {passed_over.advice('--from-step')}")
 
 
 async def ask_identities(addresses: list[rpc.Address], secret: rpc.Secret, timeout_s: float) -> list[Welcome]:
