@@ -1,10 +1,13 @@
 """Shows the open bugs in which a run that could go on does not. docs/limits.md describes each."""
 
+import time
+
 import numpy as np
 import pytest
 
 from tests.deploy.support import needs_hosts, submit
-from tests.runtime.commands import train
+from tests.known_issues.support import job_in
+from tests.runtime.commands import eventually, train
 from tests.runtime.test_other_data import JOB, second_machine, write_data
 from tests.support.sshd import TrialHosts
 
@@ -48,3 +51,32 @@ def test_a_run_on_the_hosts_disks_can_be_forked(tmp_path):
             run.result()
         with submit(tmp_path / "fork", "--fork-from", f"{hosts.disk / 'run'}@2", "--dry-run") as run:
             assert_succeeds(run, "are on the hosts")
+
+
+SLOW_BUILD = """
+import os, time, numpy as np, meshcut
+
+def build(mesh):
+    if "IS_SLOW" in os.environ:
+        os.mkdir(f"{os.environ['DATA']}/began-{os.getpid()}")
+        while not os.path.exists(f"{os.environ['DATA']}/go"):
+            time.sleep(0.02)
+    return meshcut.Job(mesh, lambda key: 0, lambda n: np.ones(4, np.int32), lambda total, x: (total + x.sum(), {}))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=Ended, reason="A loader's start counts as the time of its first batch.")
+def test_a_loader_that_is_still_building_the_job_is_not_killed(tmp_path):
+    job, data = job_in(tmp_path, SLOW_BUILD), tmp_path / "data"
+    data.mkdir()
+    with (
+        second_machine(tmp_path, data, "IS_SLOW=1") as flags,
+        train(tmp_path / "run", "--stall-limit=7", *flags, job=job, mesh="data=2", steps=2) as run,
+    ):
+        eventually(lambda: any(data.iterdir()))
+        deadline = time.monotonic() + 120
+        eventually(lambda: len([*data.iterdir()]) > 1 or time.monotonic() > deadline)
+        if len([*data.iterdir()]) > 1:
+            raise Ended("the build began again")
+        (data / "go").touch()
+        run.result()

@@ -2,6 +2,7 @@
 
 import os
 
+import numpy as np
 import pytest
 
 from tests.project.support import JOB, settings, submitted, sum_if_edited_while_running, write
@@ -200,6 +201,17 @@ def test_declared_data_and_the_caches_of_libraries_may_change(tmp_path):
     start = submitted(tmp_path, f"{text}; late = lambda: ROW * int(open('later.txt').read())")
     write(tmp_path, {"data/index.json": "2", ".cache/hub/config.yaml": "2", "later.txt": "3"})
     assert start() == 9
+
+
+@pytest.mark.parametrize("name", ["data", "data/*.npy", "data/0.npy"])
+def test_only_the_named_tokens_are_data_and_not_what_begins_like_them(name, tmp_path):
+    neighbour = name.replace("*", "0") + "_rate.txt"
+    write(tmp_path, {neighbour: "1", "data/.keep": ""})
+    np.save(tmp_path / "data/0.npy", np.arange(400, dtype=np.uint16))
+    text = f"import meshcut.data; meshcut.data.TokenFiles({name!r}, batch_size=1, length=8)"
+    start = submitted(tmp_path, f"{text}; late = lambda: int(open({neighbour!r}).read())")
+    write(tmp_path, {neighbour: "100"})
+    assert f"{neighbour} has changed" in start(exit_code=1)
 
 
 def test_a_cache_beside_the_job_may_grow(tmp_path):

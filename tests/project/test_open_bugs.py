@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.project.support import submitted, write
+from tests.project.support import JOB, submitted, write
+from tests.runtime.commands import eventually, train
 
 pytestmark = pytest.mark.processes
 
@@ -29,3 +30,25 @@ def test_an_edit_does_not_reach_compiled_code_through_a_new_link(tmp_path):
     (tmp_path / "rate").symlink_to("other")
     if start() != 4:
         pytest.fail("the edit was trained")
+
+
+STRANGER = """
+def late():
+    os.system("touch asked; until [ -e answered ]; do sleep 0.02; done")
+    return 1
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The kernel does not name another process.")
+def test_a_strangers_read_of_a_changed_file_refuses_nothing(tmp_path):
+    write(tmp_path, {"job.py": JOB.format(folder=str(tmp_path), text=STRANGER), "server.db": "1"})
+    with train(tmp_path / "run", job=tmp_path / "job.py", mesh="d=1", steps=4, prefix=("env", "-C", tmp_path)) as run:
+        run.await_event("step")
+        write(tmp_path, {"server.db": "2"})
+        write(tmp_path, {"edited": ""})
+        eventually((tmp_path / "asked").exists)
+        (tmp_path / "server.db").read_text()
+        write(tmp_path, {"answered": ""})
+        run.result()
+        if "server.db has changed" in run.errors:
+            pytest.fail("the batch was refused")

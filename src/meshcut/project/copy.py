@@ -87,7 +87,7 @@ class Copy:
     def is_data(self, path: str) -> bool:
         """Tells whether the job has named a file as tokens or weights."""
         names = tuple(self.declared_data)
-        return not path.endswith(".py") and any(is_within(path, x) or fnmatch.fnmatch(path, f"{x}*") for x in names)
+        return not path.endswith(".py") and any(is_within(path, x) or fnmatch.fnmatch(path, x) for x in names)
 
     def may_differ(self, path: str) -> bool:
         """Tells whether a copied file's stamp is one with which its text has not been compared."""

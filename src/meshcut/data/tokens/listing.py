@@ -62,8 +62,7 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
 
 
 def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype[np.integer] | None) -> list[TokenFile]:
-    texts = [as_data(os.fspath(pattern)) for pattern in patterns]
-    matches = [(text, _as_listed(matching_files(_completed(text)))) for text in texts]
+    matches = [(text, _as_listed(matching_files(_declared(_completed(text))))) for text in map(os.fspath, patterns)]
     present = {path for _, named in matches for path in named}
     files: list[TokenFile] = []
     for pattern, named in matches:
@@ -97,6 +96,14 @@ def matching_files(pattern: str) -> list[str]:
 def _completed(pattern: str) -> str:
     """Megatron names a corpus by the prefix of its two files."""
     return f"{pattern}.bin" if os.path.lexists(f"{pattern}.idx") and not os.path.isfile(pattern) else pattern
+
+
+def _declared(pattern: str) -> str:
+    """Tells the project's copy that a pattern's files and their indexes are data."""
+    for suffix, index in INDEX_SUFFIXES.items():
+        if pattern.endswith(suffix):
+            as_data(pattern.removesuffix(suffix) + index)
+    return as_data(pattern)
 
 
 def _indexed_by(path: str) -> str | None:
