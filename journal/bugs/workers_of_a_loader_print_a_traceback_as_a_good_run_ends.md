@@ -6,7 +6,6 @@ A DataLoader with two workers and 100 tensors in a batch showed it in one run of
 **Cause.** A tree of processes was killed a generation at a time, 2 ms apart. A worker that was handing a tensor to its parent saw the parent go, and began to say so before it was killed too.
 
 **Fix.** One function, `orphans.kill_trees`, stops a whole tree, waits until no thread of it can run, and only then kills. The fork server ends a loader that way too. Eighteen more of those runs printed nothing.
-Listing a process's children no longer raises if the process ends meanwhile, which an independent test had seen once as a traceback on `/proc/PID/task`. That has no test.
 
 **Test.** tests/system/test_orphans.py.
 

@@ -1,9 +1,12 @@
 """Processes that Meshcut ends go together. One that saw another go would print an error after a good run."""
 
+import os
 import subprocess
 import sys
 
 import pytest
+
+from meshcut.system import orphans
 
 CHAIN = """
 import os, socket, threading, time
@@ -41,3 +44,13 @@ def test_no_process_of_a_tree_sees_another_go(ending):
     """The output is complete only once all six have ended."""
     ended = subprocess.run([sys.executable, "-c", CHAIN + ending], capture_output=True, timeout=240, check=True)
     assert ended.stderr == b""
+
+
+def test_a_process_that_ends_while_its_children_are_listed_has_none(monkeypatch):
+    def gone(path):
+        raise FileNotFoundError(path)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "scandir", gone)
+        patch.setattr(os, "listdir", gone)
+        assert orphans._children(os.getpid()) == set()
