@@ -5,6 +5,7 @@ PYTEST_DONT_REWRITE, since only code that was compiled from its file as it stand
 
 import math
 import os
+from functools import partial
 
 import numpy as np
 import pytest
@@ -436,12 +437,33 @@ def a_penalty_on_another_head(model, optimizer, given):
     return update(model, optimizer, loss_of(model[0], given) + max(1.0, loss_of(model[1], given)))
 
 
-@pytest.mark.parametrize("step", [the_worse_head, a_penalty_on_another_head])
-def test_a_gradient_that_may_be_none_is_used_only_where_zeros_do_the_same(step):
-    assert_as_eager(two_heads(torch.optim.SGD), step)
-    for made in (two_heads(torch.optim.AdamW), two_heads(torch.optim.SGD, weight_decay=0.1)):
-        with pytest.raises(BadInput, match=r"(?s)may leave as None.*optimizer\.step"):
-            initial_state(meshcut.torch.job({"data": 1}, made, step, batch))
+def both_heads_unless_they_tie(model, optimizer, given):
+    one, other = (loss_of(head, given) * (given["factor"] < 2) for head in model)
+    (max(one, other) + 0.1 * min(one, other)).backward()
+    torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+    optimizer.step()
+    optimizer.zero_grad()
+    return {"one": one, "other": other}
+
+
+def two_passes(model, optimizer, given):
+    max(loss_of(model[0], given) * given["factor"].clamp(max=9), 3 * loss_of(model[1], given)).backward()
+    return update(model, optimizer, max(head(given["x"])[0, 0] for head in model))
+
+
+SGD, ADAMW = two_heads(torch.optim.SGD), two_heads(torch.optim.AdamW)
+UPDATES = [(SGD, the_worse_head), (SGD, a_penalty_on_another_head), (ADAMW, the_worse_head), (ADAMW, two_passes)]
+UPDATES += [(ADAMW, a_penalty_on_another_head), (two_heads(torch.optim.AdamW, fused=True), both_heads_unless_they_tie)]
+UPDATES += [(two_heads(torch.optim.SGD, momentum=0.9, weight_decay=0.1), both_heads_unless_they_tie)]
+UPDATES += [
+    (two_heads(getattr(torch.optim, name)), both_heads_unless_they_tie)
+    for name in ("AdamW", "Adamax", "Adadelta", "Adagrad", "Adafactor", "NAdam", "RAdam", "RMSprop")
+]
+
+
+@pytest.mark.parametrize("made, step", UPDATES)
+def test_a_weight_whose_gradient_is_none_is_not_updated(made, step):
+    assert_as_eager(made, step)
 
 
 def decays_what_has_a_gradient(model, optimizer, given):
@@ -460,17 +482,71 @@ def adds_a_gradient_in_a_branch(model, optimizer, given):
     optimizer.zero_grad()
 
 
-@pytest.mark.parametrize(
-    "kind, step", [(torch.optim.SGD, decays_what_has_a_gradient), (torch.optim.AdamW, adds_a_gradient_in_a_branch)]
-)
-def test_no_way_leads_round_the_refusal_of_a_gradient_that_may_be_none(kind, step):
+def keeps_zeros(model, optimizer, given):
+    max(loss_of(head, given) for head in model).backward()
+    optimizer.step()
+    optimizer.zero_grad(set_to_none=False)
+
+
+def counts_the_optimizers_state(model, optimizer, given):
+    return the_worse_head(model, optimizer, given) | {"count": len(optimizer.state)}
+
+
+UNSURE = [(SGD, decays_what_has_a_gradient), (ADAMW, adds_a_gradient_in_a_branch), (ADAMW, keeps_zeros)]
+UNSURE += [(ADAMW, counts_the_optimizers_state), (two_heads(torch.optim.Rprop), the_worse_head)]
+UNSURE += [(two_heads(torch.optim.SGD, momentum=0.9, dampening=0.5), the_worse_head)]
+
+
+@pytest.mark.parametrize("made, step", UNSURE)
+def test_no_way_leads_round_the_refusal_of_a_gradient_that_may_be_none(made, step):
     with pytest.raises(BadInput, match="may leave as None"):
-        initial_state(meshcut.torch.job({"data": 1}, two_heads(kind), step, batch))
+        initial_state(meshcut.torch.job({"data": 1}, made, step, batch))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A choice of a tensor or a number is always a tensor.")
+def asks_for_classes(x):
+    low, high = min(x, 0.5), x + 1 if x > 0 else 2
+    both = max(low, high)
+    answers = [torch.is_tensor(low), isinstance(high, int), hasattr(both, "item"), isinstance(-2 * low, torch.Tensor)]
+    answers += [torch.is_tensor(low + high), torch.is_tensor(low + x), torch.is_tensor(torch.as_tensor(low))]
+    low += 1
+    answers += [isinstance(low, int | float), isinstance(low, str), torch.is_tensor(low > 1)]
+    return sum(each * 2**at for at, each in enumerate(answers))
+
+
 def test_a_number_that_is_chosen_over_a_tensor_stays_a_number():
-    assert_as_eager(make, reporting(lambda x: torch.is_tensor(min(x + 1, 0.5))))
+    assert_as_eager(make, reporting(asks_for_classes))
+
+
+def test_a_step_may_branch_on_the_class_of_a_hinge():
+    def step(model, optimizer, given):
+        hinge = max(0.0, model(given["x"]).square().mean() * (given["labels"][0] - 0.5))
+        shown = round(hinge.item() if torch.is_tensor(hinge) else hinge, 3)
+        loss = loss_of(model, given)
+        if isinstance(hinge, torch.Tensor):
+            loss = loss / 2 + hinge
+        if not torch.is_tensor(hinge):
+            hinge = torch.tensor(hinge)
+        return update(model, optimizer, loss + hinge) | {"shown": shown}
+
+    assert_as_eager(make, step)
+
+
+def matches_a_class(model, x):
+    match min(x, 0.5):
+        case torch.Tensor():
+            return 1
+    return 0
+
+
+def asks_a_step_later(model, x):
+    was, model.kept = torch.is_tensor(getattr(model, "kept", x)), min(x, 0.5)
+    return was
+
+
+@pytest.mark.parametrize("function", [matches_a_class, asks_a_step_later, lambda _, x: type(min(x, 0.5)) is float])
+def test_any_other_question_about_the_class_of_a_choice_is_refused(function):
+    with pytest.raises(BadInput, match=r"the class of something|`match`"):
+        initial_state(meshcut.torch.job({"data": 1}, make, lambda x, _, y: {"y": function(x, y["x"].sum())}, batch))
 
 
 @pytest.mark.parametrize("dtype, number", [(torch.bfloat16, 0.999), (torch.float16, 1e-8), (torch.float32, 0.9999999)])
@@ -510,11 +586,69 @@ def test_a_hook_on_a_weight_that_may_get_no_gradient_is_refused():
         initial_state(meshcut.torch.job({"data": 1}, made, the_worse_head, batch))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Autograd does not show the hooks of a node.")
-def test_a_hook_on_the_operand_that_loses_does_not_run():
+class Counted(torch.autograd.Function):
+    @staticmethod
+    def forward(context, x, model):
+        context.model = model
+        return x.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        count(context.model)
+        return gradient, None
+
+
+def count(model, *_):
+    model.skipped += 1
+    model.average.add_(1)
+
+
+def through_a_hooked_module(model, y):
+    (module := torch.nn.Tanh()).register_full_backward_hook(partial(count, model))
+    return module(y)
+
+
+HOOKED = {
+    "tensor": lambda model, y: y.register_hook(lambda gradient: count(model) or 2 * gradient) and y,
+    "before a node": lambda model, y: y.grad_fn.register_prehook(partial(count, model)) and y,
+    "after a node": lambda model, y: y.grad_fn.register_hook(partial(count, model)) and y,
+    "module": through_a_hooked_module,
+    "function": lambda model, y: Counted.apply(y, model),
+}
+
+
+@pytest.mark.parametrize("name", HOOKED)
+def test_a_hook_on_the_operand_that_loses_does_not_run(name):
     def step(model, optimizer, given):
-        runs, penalty = torch.zeros(()), model(given["x"]).mean()
-        penalty.register_hook(lambda grad: grad + 0 * runs.add_(1))
-        return update(model, optimizer, loss_of(model, given) + max(0.0, penalty)) | {"runs": runs}
+        penalty = HOOKED[name](model, model(given["x"]).square().mean()) * (given["labels"][0] - 0.5)
+        return update(model, optimizer, loss_of(model, given) + max(0.0, penalty)) | {"runs": model.skipped}
 
     assert_as_eager(make, step)
+
+
+def appends_in_a_hook(model, y):
+    seen = []
+    y.register_hook(seen.append)
+    (model.bias.sum() + max(0.0, y.mean())).backward()
+    return len(seen)
+
+
+def retains_a_gradient(model, y):
+    y.retain_grad()
+    (model.bias.sum() + max(0.0, y.mean())).backward()
+    return y.grad is None
+
+
+def counts_in_a_checkpoint(model, y):
+    again = checkpoint(lambda x: (x + model.average.add_(1).sum()).sin(), y, use_reentrant=False)
+    (model.bias.sum() + max(0.0, again.mean())).backward()
+    return 0
+
+
+@pytest.mark.parametrize(
+    "function, words",
+    [(appends_in_a_hook, "A hook"), (retains_a_gradient, "leave as None"), (counts_in_a_checkpoint, "is recomputed")],
+)
+def test_any_other_trace_of_the_operand_that_loses_is_refused(function, words):
+    with pytest.raises(BadInput, match=words):
+        initial_state(meshcut.torch.job({"data": 1}, make, lambda x, _, y: {"y": function(x, x(y["x"]))}, batch))

@@ -183,8 +183,14 @@ def test_a_step_may_draw_the_same_numbers_twice_and_leave_an_equal_generator_idl
     assert translated(it := job(step=step), initial_state(it), 2).metrics[1]["same"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each step has a key of its own.")
-def test_the_last_draws_of_a_step_come_again_if_it_rewinds_them():
-    it = job(step=lambda *_: {"first": torch.randn(4), "last": rewound(torch.default_generator)})
+@pytest.mark.parametrize("first", [lambda: torch.randn(4), lambda: torch.empty(9).normal_(), lambda: torch.rand(2, 2)])
+def test_a_step_whose_last_draws_the_next_would_begin_with_is_refused(first):
+    with pytest.raises(meshcut.BadInput, match=r"(?s)then rewinds it.*test_seeds.py:\d+"):
+        initial_state(job(step=lambda *_: {"first": first(), "last": rewound(torch.default_generator)}))
+
+
+def test_a_step_with_dropout_may_end_with_other_draws_that_it_rewinds():
+    dropped = lambda: torch.nn.functional.dropout(torch.ones(64))
+    it = job(step=lambda *_: {"first": dropped(), "last": rewound(torch.default_generator)})
     one, two = translated(it, initial_state(it), 2).metrics
-    assert (one["last"] == two["first"]).all()
+    assert (one["first"] != two["first"]).any() and (one["last"] != two["last"]).all()

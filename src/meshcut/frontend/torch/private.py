@@ -2,8 +2,8 @@
 
 import inspect
 import sys
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import cache, partial
 from typing import Any
 from unittest import mock
@@ -36,6 +36,8 @@ HOOKS_OF_ALL_MODULES = tuple(
     x for name, x in vars(torch.nn.modules.module).items() if name.startswith("_global_") and isinstance(x, dict)
 )
 HOOKS_OF_ALL_OPTIMIZERS = (_global_optimizer_pre_hooks, _global_optimizer_post_hooks)
+ALL_UPDATES = ("_single_tensor_", "_multi_tensor_", "_fused_")
+"""The prefixes of the functions in which PyTorch's optimizers update lists of weights."""
 BatchNorm = torch.nn.modules.batchnorm._BatchNorm
 count_to_python: Any = _get_value
 
@@ -154,6 +156,24 @@ def running_backward_by(function: Callable[..., Any]) -> AbstractContextManager[
     """Has `backward` and `grad` call a function, with autograd's engine and its arguments."""
     engine = partial(function, torch.autograd.graph._engine_run_backward)
     return mock.patch.object(torch.autograd, "_engine_run_backward", engine)
+
+
+@contextmanager
+def replacing_updates(optimizers: Iterable[Any], prefixes: tuple[str, ...], by: Callable[..., None]) -> Iterator[None]:
+    """Has the updates with these prefixes call a function, with their name, themselves and their arguments."""
+    names = {kind.__module__ for each in optimizers for kind in type(each).__mro__}
+    with ExitStack() as stack:
+        for module in (sys.modules[name] for name in names if name.startswith("torch.optim.")):
+            for name, function in list(vars(module).items()):
+                if name.startswith(prefixes) and callable(function):
+                    stack.enter_context(mock.patch.object(module, name, partial(by, name, function)))
+        yield
+
+
+def own_backward(node: Any) -> Any:
+    """Returns the code of the `backward` that a node runs, if that is written in Python."""
+    is_pythons = isinstance(node, torch.autograd.function.BackwardCFunction)
+    return getattr(inspect.unwrap(node._forward_cls.backward), "__code__", None) if is_pythons else None
 
 
 def base_of(tensor: torch.Tensor) -> torch.Tensor:

@@ -42,6 +42,7 @@ from meshcut.frontend.torch.symbolic.tensors import TracedTensor
 from meshcut.frontend.torch.symbolic.tripwires import Alarm
 from meshcut.frontend.torch.symbolic.values import Call, Value
 from meshcut.frontend.torch.symbolic.views import Geometry
+from meshcut.frontend.torch.tracing import losers
 from meshcut.frontend.torch.tracing.adoption import adopt
 from meshcut.frontend.torch.tracing.loading import loading_lazily
 from meshcut.frontend.torch.tracing.loss_scaling import Scaling
@@ -243,8 +244,11 @@ class Recorder:
             replay.memo = None
             vars(self).update(own)
 
-    def _selecting(self) -> contextlib.AbstractContextManager[None]:
-        return self._changing.selections.rewritten(self.session, self._replay)
+    @contextlib.contextmanager
+    def _selecting(self) -> Iterator[None]:
+        given = self.session, self._replay
+        with self._changing.selections.rewritten(*given), losers.selecting(*given):
+            yield
 
     def _refuse_identity(self) -> None:
         self._replay.origin = values.Origin()

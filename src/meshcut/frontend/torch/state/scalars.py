@@ -17,8 +17,8 @@ import torch
 from meshcut.frontend.torch import private
 from meshcut.frontend.torch.patching import replaced, replaced_at, sites_of, stand_in
 from meshcut.frontend.torch.state.heap import Snapshot
-from meshcut.frontend.torch.symbolic import refusals
-from meshcut.frontend.torch.symbolic.callers import is_called_by_model
+from meshcut.frontend.torch.symbolic import mixed, refusals
+from meshcut.frontend.torch.symbolic.callers import is_called_by_model, is_only_shown
 from meshcut.frontend.torch.symbolic.dtypes import to_numpy
 from meshcut.frontend.torch.symbolic.extremes import Extremes
 from meshcut.frontend.torch.symbolic.numbers import NOT_CAUGHT, Number
@@ -27,6 +27,7 @@ from meshcut.project.own_code import is_model_file, is_users_file
 
 _DTYPES = {bool: torch.bool, int: torch.int64, float: torch.float64}
 _MATH = "sqrt exp expm1 log log1p log2 log10 sin cos tan tanh atan erf isnan isinf isfinite".split()  # noqa: SIM905
+_QUESTIONS = {"isinstance": mixed.answering(isinstance), "hasattr": mixed.answering(hasattr)}
 
 
 class Setting(Number):
@@ -62,11 +63,13 @@ class PythonMath:
     """Has `math`'s functions take a `Number`.
 
     So do `min`, `max`, `float`, `int` and `type`, in the user's functions and the optimizers in a snapshot.
+    The user's functions also get an `isinstance` and a `hasattr` for what may be a tensor or a number.
     A library's class that keeps such a number, as an average of weights does, gets `min` and `max`.
     """
 
     def __init__(self, snapshot: Snapshot) -> None:
         functions = [each for each in snapshot.instances(FunctionType) if is_users_file(each.__code__.co_filename)]
+        self._of_user = list({id(each.__globals__): each.__globals__ for each in functions}.values())
         self._optimizers = snapshot.instances(torch.optim.Optimizer)
         kinds = {kind for each in self._optimizers for kind in type(each).__mro__}
         functions += [function for kind in kinds for function in _functions_beside(kind)]
@@ -82,6 +85,7 @@ class PythonMath:
         self._substitutes: dict[Any, Any] = {getattr(math, name): _unary(name) for name in _MATH}
         self._substitutes[math.pow] = partial(_power, math.pow)
         self._substitutes |= {each: _identity_test(each) for each in (operator.is_, operator.is_not)}
+        self._substitutes[torch.is_tensor] = mixed.answering(torch.is_tensor)
         # An optimizer's counter becomes a Number even while it is known, so that the first step is like the others.
         self._substitutes[private.count_to_python] = lambda x: Number(x) if isinstance(x, torch.Tensor) else x
         self._sites = sites_of(self._substitutes, self._namespaces)
@@ -94,12 +98,14 @@ class PythonMath:
         builtins |= {"float": _conversion(float), "int": _conversion(int), "type": _TYPE}
         added = [(each, name) for each in self._namespaces for name in builtins if name not in each]
         added += [(each, name) for each in self._counting for name in ("max", "min") if name not in each]
+        builtins |= _QUESTIONS
+        added += [(each, name) for each in self._of_user for name in _QUESTIONS if name not in each]
         added = [(each, name) for each, name in added if name == "type" or (id(each), name) not in self._as_objects]
         for variables, name in added:
             variables[name] = builtins[name]
         try:
             patches = replaced(self._substitutes, self._namespaces) if may_import else replaced_at(self._sites)
-            with patches, private.radam_in_float64(), private.running_backward_by(extremes.backward):
+            with patches, private.radam_in_float64(), extremes.followed():
                 yield
         finally:
             for variables, name in added:
@@ -153,6 +159,8 @@ def _unary(name: str) -> Callable[..., Any]:
 
 def _type_of(*args: Any, **kwargs: Any) -> Any:
     if (kind := type(*args, **kwargs)) is TracedTensor:
+        if is_called_by_model() and not is_only_shown():
+            mixed.require_one_class(args[0])
         return torch.nn.Parameter if isinstance(args[0], torch.nn.Parameter) else torch.Tensor
     return args[0].kind if isinstance(args[0], Number) else _TYPE if kind is type else kind
 
@@ -182,7 +190,8 @@ def _extreme(
 ) -> Callable[..., Any]:
     def better(one: Any, other: Any) -> Any:
         if isinstance(one, TracedTensor) or isinstance(other, TracedTensor):
-            result = extremes.chosen(other > one if is_better is torch.gt else other < one, *widened(other, one))
+            wins = other > one if is_better is torch.gt else other < one
+            mixed.note_choice(result := extremes.chosen(wins, *widened(other, one)), wins, other, one)
             note_chosen(result, (one, other), refusals.selected_and_written())
             return result
         one, other = (each if isinstance(each, Number) else as_number(each) for each in (one, other))

@@ -17,6 +17,7 @@ from types import CodeType, FrameType
 from typing import Any
 
 import torch
+from torch.utils.weak import WeakIdKeyDictionary
 
 from meshcut.frontend.torch.symbolic.callers import is_only_shown
 from meshcut.project.own_code import is_model_file, is_users_file
@@ -26,6 +27,8 @@ stand_ins: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 So do the tensors that stand for one of two others, as the result of `max` does.
 """
+may_be_numbers: Any = WeakIdKeyDictionary()  # type: ignore[no-untyped-call]
+"""Those tensors among them that may be numbers in eager PyTorch, each with what mixed.py knows of it."""
 
 _UNKNOWN = object()
 _Position = tuple[int | None, int | None]
@@ -97,6 +100,8 @@ def _tests_in(code: CodeType) -> _Tests:
             is_literal = last.opname == "LOAD_CONST"
             if (is_literal and type(last.argval) is bool) or (is_users and not (is_literal and last.argval is None)):
                 tests[step.offset] = _identity_test(steps[:at]), _borrowed(steps[:at])
+        elif step.opname == "MATCH_CLASS" and is_users:
+            tests[step.offset] = lambda _: may_be_numbers.__contains__, []
         elif step.opname == "LOAD_GLOBAL" and step.argval == "type":
             starts.add(start)
         elif step.opname == "CALL" and asks_type and start in starts:

@@ -30,8 +30,9 @@ from meshcut.frontend.torch.state.overlay import ABSENT, Overlay, TensorStates
 from meshcut.frontend.torch.state.scalars import as_number, widened
 from meshcut.frontend.torch.state.settings import SETTINGS
 from meshcut.frontend.torch.state.shared_memory import local_variables, of_frame
-from meshcut.frontend.torch.symbolic import refusals, rewriting, tensors
+from meshcut.frontend.torch.symbolic import mixed, refusals, rewriting, tensors
 from meshcut.frontend.torch.symbolic.conditionals import enclosing
+from meshcut.frontend.torch.symbolic.extremes import noting_hooks, present_choices
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.symbolic.values import Value
@@ -169,19 +170,14 @@ class Fork:
         return list(map(place_of, (torch.default_generator, *self._generators)))
 
     def _begin(self, is_taken: torch.Tensor) -> None:
-        def make_handle(handle: RemovableHandle, *args: Any, **kwargs: Any) -> None:
-            plain(handle, *args, **kwargs)
-            handles.append(handle)
-
-        plain, handles = RemovableHandle.__init__, list[RemovableHandle]()
-        self.running, self._writes, self._handles = contextlib.ExitStack(), _Writes(), handles
+        self.running, self._writes, self._handles = contextlib.ExitStack(), _Writes(), list[RemovableHandle]()
         self._starts = [(each, self._replay.random.has_drawn_at(each)) for each in self._places()]
         _watch_effects()
         for context in (
             setting(enclosing, (*enclosing.get(), is_taken)),
             setting(tensors.before_writes, (*tensors.before_writes.get(), self._writes.note)),
             setting(_is_in_branch, True),
-            mock.patch.object(RemovableHandle, "__init__", make_handle),
+            noting_hooks(self._handles),
             mock.patch.object(torch, "save", lambda *_, **__: _refuse_effect("torch.save")),
         ):
             self.running.enter_context(context)
@@ -274,7 +270,12 @@ class Fork:
             self._results[key] = one, other, self._joined(name, one, other)
         return self._results[key][2]
 
+    def _is_the_test(self, answer: Number) -> bool:
+        return self._replay.are_equal(self._holds, answer.tensor != 0)
+
     def _joined(self, name: str, one: Any, other: Any) -> Any:
+        if (choices := present_choices.get()) and choices.has_told_classes:
+            one, other = mixed.in_branch(one, True, self._is_the_test), mixed.in_branch(other, False, self._is_the_test)
         if isinstance(one, _SCALARS) and isinstance(other, _SCALARS):
             return Number(torch.where(self._holds, _tensor_of(one), _tensor_of(other))).like(one, other)
         if all(isinstance(each, (torch.Tensor, *_SCALARS)) for each in (one, other)):
@@ -294,7 +295,8 @@ class Fork:
 
     def _selected_tensor(self, name: str, one: Any, other: Any) -> torch.Tensor:
         given = [each for each in (one, other) if isinstance(each, torch.Tensor)]
-        if any(each.requires_grad for each in given):
+        choices = present_choices.get()
+        if any(each.requires_grad for each in given) and not (choices and choices.has_told_classes):
             raise Differs(f"`{name}` needs a gradient. Use torch.cond.")
         like = given[0]
         is_mixed = len(given) == 1 and (like.ndim or not like.is_floating_point())
@@ -302,7 +304,8 @@ class Fork:
             raise Differs(f"they leave `{name}` with different shapes or dtypes.")
         dtype = next(filter(torch.is_tensor, options := widened(one, other))).dtype
         first, second = (x if isinstance(x, torch.Tensor) else _tensor_of(x).to(dtype) for x in options)
-        result = torch.where(self._holds, first, second)
+        result = (choices.chosen if choices else torch.where)(self._holds, first, second)
+        mixed.note_choice(result, self._holds, one, other)
         tensors.note_chosen(result, (one, other), refusals.selected_and_written())
         return result
 

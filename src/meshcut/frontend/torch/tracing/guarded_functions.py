@@ -13,7 +13,7 @@ from torch import is_autocast_enabled
 from torch.overrides import handle_torch_function
 
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.symbolic import refusals
+from meshcut.frontend.torch.symbolic import mixed, refusals
 from meshcut.frontend.torch.symbolic.callers import is_called_by_operator
 from meshcut.frontend.torch.symbolic.dtypes import tensor_of
 from meshcut.frontend.torch.symbolic.extremes import require_certain
@@ -38,7 +38,7 @@ class Unpatched(OnCpu):
         if function in _QUESTIONS:
             answer = function(*args, **kwargs or {})
             if type(answer) is TracedTensor:
-                require_certain(answer)
+                require_certain(args[0], answer)
             return answer
         if type(function) is FunctionType and is_users_file(function.__code__.co_filename):
             frame = sys._getframe(1)
@@ -70,8 +70,9 @@ class GuardedFunctions(Unpatched, Functions):
             vars(result.untyped_storage())["may_be_number"] = True
             note_written(args[0])
             forbid(args[0].untyped_storage(), refusals.selected_and_written())
-            return result
-        return super().call(function, name, args, kwargs)
+        else:
+            result = super().call(function, name, args, kwargs)
+        return mixed.after_call(result, function, name, args)
 
     def _as_real(self, old: torch.Tensor, new: torch.Tensor) -> torch.Tensor:
         """Allows what `Module.to` does to a model that was made outside `make`: a move, or a cast."""

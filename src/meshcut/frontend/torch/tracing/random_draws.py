@@ -22,6 +22,7 @@ _SEED = 0x6D657368
 MOST_REAL_BYTES = 1 << 26
 """PyTorch's own numbers are constants of `init`, which every worker holds whole. Later draws get Meshcut's."""
 _UNIFORM = (torch.ops.aten.rand.default, torch.ops.aten.rand_like.default)
+_DISTRIBUTIONS = {"uniform": "rand", "normal": "randn", "random": "randint", "native_dropout": "bernoulli"}
 _COMPARISONS = {getattr(torch.ops.aten, name).Scalar: getattr(operator, name) for name in ("lt", "le", "gt", "ge")}
 
 
@@ -59,6 +60,10 @@ class Draws:
         self._place: int | None = None
         """The generator's place at the present draw, if that is one of `make` or could repeat one."""
         self._owners: dict[int, int] = {}
+        self._latest: int | None = None
+        """The generator's place at the present draw."""
+        self._kinds: dict[int, set[object]] = {}
+        """For each place, the distributions and the sizes of what was drawn there."""
         self._real_bytes = 0
         self._has_drawn_unseeded = False
 
@@ -81,7 +86,7 @@ class Draws:
         It must if the step has seeded the generator itself, or has put back a state from before it began.
         """
         generator = next((each for each in arguments if isinstance(each, torch.Generator)), torch.default_generator)
-        drawn = _advance(generator)
+        drawn = self._latest = _advance(generator)
         self._has_drawn_unseeded |= generator.initial_seed() == self._seed
         number = drawn % (1 << 32)
         while self._owners.setdefault(number, drawn) != drawn:  # JAX folds in only 32 bits, and those may collide.
@@ -92,11 +97,16 @@ class Draws:
 
     @contextmanager
     def moving_on(self, generators: Iterable[torch.Generator], definition: list[str]) -> Iterator[None]:
-        """Returns the context for a step, which is refused if the next would repeat its draws in eager PyTorch."""
+        """Returns the context for a step, which is refused if the next would repeat its draws in eager PyTorch.
+
+        If it rewinds only its last draws, the next step's first one repeats them if that is of their distribution or
+        their size. What any other has in common with them depends on the device.
+        """
         starts = {each: place_of(each) for each in (torch.default_generator, *generators)}
         yield
-        moved = {old for each, old in starts.items() if (new := place_of(each))[0] == old[0] and new != old}
-        if any(map(self.has_drawn_at, {*starts.values()} - moved)):
+        moves = {(old, new) for each, old in starts.items() if (new := place_of(each))[0] == old[0] and new != old}
+        ends = (self._kinds.get(old[1], set()) & self._kinds.get(new[1], set()) for old, new in moves)
+        if any(map(self.has_drawn_at, {*starts.values()} - {old for old, _ in moves})) or any(ends):
             reason = "The step draws from a generator, and then rewinds it, seeds it or drops the copy that has drawn."
             remedy = "For the same numbers in each step, seed it before the draw. For new ones, let it go on."
             raise BadInput("\n".join([reason, *definition, remedy]))
@@ -148,7 +158,12 @@ class Draws:
             return run("cpu") if self._real_bytes <= MOST_REAL_BYTES else None
 
     def note(self, op: private.Operator, args: Any, result: Any) -> None:
-        """Records the range of a uniform draw. One number, as in `if torch.rand(1) > 0.0`, counts as above 0."""
+        """Records a draw's kind, and its range if it is uniform. One number, as in `torch.rand(1) > 0`, is above 0."""
+        place, self._latest = self._latest, None
+        if place is not None:
+            name = op.overloadpacket.__name__.removesuffix("_like").strip("_")
+            sizes = (each.numel() for each in private.leaves(result) if isinstance(each, torch.Tensor))
+            self._kinds.setdefault(place, set()).update([_DISTRIBUTIONS.get(name, name), *sizes])
         if op in _UNIFORM and (contents := tensors.contents_of(result)):
             contents.value.bounds = (
                 torch.finfo(result.dtype).tiny if result.numel() == 1 else 0.0,

@@ -5,11 +5,9 @@ serve for any other whose tensors are laid out alike. The second of a kind shows
 """
 
 import contextlib
-import sys
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
-from unittest import mock
 
 import torch
 
@@ -24,8 +22,9 @@ _NOTES = frozenset({"contents", "place"})
 """A storage with any other note needs the interpreter."""
 
 
-@contextlib.contextmanager
-def updating_by(optimizers: Iterable[Any], prefixes: tuple[str, ...], update: Callable[..., None]) -> Iterator[None]:
+def updating_by(
+    optimizers: Iterable[Any], prefixes: tuple[str, ...], update: Callable[..., None]
+) -> contextlib.AbstractContextManager[None]:
     """Returns a context in which `update` gets the name, the function and the arguments of each of PyTorch's updates.
 
     Those functions have the `prefixes`, and act on their arguments alone. `update` runs without function modes.
@@ -43,13 +42,7 @@ def updating_by(optimizers: Iterable[Any], prefixes: tuple[str, ...], update: Ca
             with private.without_function_modes():
                 update(name, with_modes, args, kwargs)
 
-    names = {kind.__module__ for each in optimizers for kind in type(each).__mro__}
-    with contextlib.ExitStack() as stack:
-        for module in (sys.modules[name] for name in names if name.startswith("torch.optim.")):
-            for name, function in list(vars(module).items()):
-                if name.startswith(prefixes):
-                    stack.enter_context(mock.patch.object(module, name, partial(either, name, function)))
-        yield
+    return private.replacing_updates(optimizers, prefixes, either)
 
 
 def plain_contents(tensor: Any) -> Contents | None:
