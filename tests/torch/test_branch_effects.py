@@ -451,10 +451,15 @@ def two_passes(model, optimizer, given):
     return update(model, optimizer, max(head(given["x"])[0, 0] for head in model))
 
 
+def makes_its_optimizer(model, _, given):
+    return the_worse_head(model, torch.optim.AdamW(model.parameters(), 0.05), given)
+
+
 SGD, ADAMW = two_heads(torch.optim.SGD), two_heads(torch.optim.AdamW)
 UPDATES = [(SGD, the_worse_head), (SGD, a_penalty_on_another_head), (ADAMW, the_worse_head), (ADAMW, two_passes)]
 UPDATES += [(ADAMW, a_penalty_on_another_head), (two_heads(torch.optim.AdamW, fused=True), both_heads_unless_they_tie)]
 UPDATES += [(two_heads(torch.optim.SGD, momentum=0.9, weight_decay=0.1), both_heads_unless_they_tie)]
+UPDATES += [(SGD, makes_its_optimizer)]
 UPDATES += [
     (two_heads(getattr(torch.optim, name)), both_heads_unless_they_tie)
     for name in ("AdamW", "Adamax", "Adadelta", "Adagrad", "Adafactor", "NAdam", "RAdam", "RMSprop")

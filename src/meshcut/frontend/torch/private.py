@@ -38,6 +38,7 @@ HOOKS_OF_ALL_MODULES = tuple(
 HOOKS_OF_ALL_OPTIMIZERS = (_global_optimizer_pre_hooks, _global_optimizer_post_hooks)
 ALL_UPDATES = ("_single_tensor_", "_multi_tensor_", "_fused_")
 """The prefixes of the functions in which PyTorch's optimizers update lists of weights."""
+OPTIMIZERS_MODULES = tuple(name for name in sys.modules.copy() if name.startswith("torch.optim."))
 BatchNorm = torch.nn.modules.batchnorm._BatchNorm
 count_to_python: Any = _get_value
 
@@ -159,14 +160,14 @@ def running_backward_by(function: Callable[..., Any]) -> AbstractContextManager[
 
 
 @contextmanager
-def replacing_updates(optimizers: Iterable[Any], prefixes: tuple[str, ...], by: Callable[..., None]) -> Iterator[None]:
+def replacing_updates(modules: Iterable[str], prefixes: tuple[str, ...], by: Callable[..., None]) -> Iterator[None]:
     """Has the updates with these prefixes call a function, with their name, themselves and their arguments."""
-    names = {kind.__module__ for each in optimizers for kind in type(each).__mro__}
     with ExitStack() as stack:
-        for module in (sys.modules[name] for name in names if name.startswith("torch.optim.")):
+        for module in map(sys.modules.__getitem__, modules):
             for name, function in list(vars(module).items()):
                 if name.startswith(prefixes) and callable(function):
-                    stack.enter_context(mock.patch.object(module, name, partial(by, name, function)))
+                    stack.callback(setattr, module, name, function)
+                    setattr(module, name, partial(by, name, function))
         yield
 
 

@@ -23,7 +23,7 @@ _MAY_BEGIN_EARLY = ("adam", "adamax", "adadelta", "adagrad", "adafactor", "nadam
 @contextlib.contextmanager
 def selecting(session: Session, replay: Replay) -> Iterator[None]:
     """Returns the context for one call of the user's code."""
-    updates = private.replacing_updates(session.optimizers, private.ALL_UPDATES, partial(_update, replay))
+    updates = private.replacing_updates(private.OPTIMIZERS_MODULES, private.ALL_UPDATES, partial(_update, replay))
     with setting(extremes.run_only_if, partial(_run_only_if, session, replay)), updates:
         yield
 

@@ -42,7 +42,8 @@ def updating_by(
             with private.without_function_modes():
                 update(name, with_modes, args, kwargs)
 
-    return private.replacing_updates(optimizers, prefixes, either)
+    modules = {kind.__module__ for each in optimizers for kind in type(each).__mro__}
+    return private.replacing_updates(modules.intersection(private.OPTIMIZERS_MODULES), prefixes, either)
 
 
 def plain_contents(tensor: Any) -> Contents | None:
