@@ -150,15 +150,35 @@ def test_a_flag_is_refused_although_only_its_presence_is_read_or_a_library_holds
     assert first_refused(with_sources(step)) == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each step sets the flag, so it passes for a note.")
-def test_a_flag_about_the_last_batch_is_refused_before_a_resume_can_forget_it():
+def after_code(last, second):
+    """Returns a job whose batch 3 is code. Only a step on maths asks whether the batch before it was."""
+
     def step(model, optimizer, given):
         metrics = stateful_jobs.step(model, optimizer, given["x"], 1 + (given["source"] == "maths" and last.was_code))
         last.was_code = given["source"] == "code"
         return metrics
 
-    last = SimpleNamespace(was_code=False)
-    assert first_refused(with_sources(step)) == 10
+    return built(step=step, batch=lambda n: {"x": batch(n), "source": {3: "code", 4: second}.get(n, "web")})
+
+
+@pytest.mark.processes
+def test_a_resume_does_not_forget_a_flag_about_the_last_batch(tmp_path):
+    def train(second, steps):
+        meshcut.train(after_code(SimpleNamespace(was_code=False), second), steps=steps, run_dir=tmp_path)
+
+    train("maths", 4)
+    with pytest.raises(BadInput, match=r"something else for batch\(4\)"):
+        train("maths", 5)
+    train("web", 5)
+
+
+def test_only_a_step_that_may_leave_a_note_has_a_resume_make_its_batch_again():
+    flagging = after_code(SimpleNamespace(was_code=False), "web")
+    plain = with_sources(lambda model, optimizer, given: stateful_jobs.step(model, optimizer, given["x"]))
+    assert flagging.frontend.may_leave_notes(5) and not plain.frontend.may_leave_notes(10)
+    for number in (3, 5):
+        flagging.batch(number)
+        assert flagging.frontend.may_leave_notes(number) == (number == 3)
 
 
 REPLACEMENTS = {

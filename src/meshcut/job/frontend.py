@@ -58,3 +58,6 @@ class Frontend:
     confirm_step: Callable[[int], None] = lambda number: None
     """Raises if the step would no longer do with `batch(number)` what was compiled. Whoever feeds a step calls this
     once the batch's rows are loaded, and before the workers get them. A recheck of earlier batches does not."""
+    may_leave_notes: Callable[[int], bool] = lambda number: False
+    """Tells whether the step of `batch(number)` may leave anything in Python that a new process would lack. It knows
+    best if that batch has just been made."""

@@ -125,6 +125,7 @@ def job(
                 prepare_batches=it.prepare_batches,
                 read_data=it.read_data,
                 confirm_step=lambda step: it.wall.confirm_step(step),
+                may_leave_notes=lambda step: it.wall.may_leave_notes(step),
                 afresh=lambda given: _afresh(given, first, translated()) if it.is_recorded else given,
                 seeds=lambda: it.wall.recorded_run.seeds,
             )

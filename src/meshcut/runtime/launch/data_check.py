@@ -26,7 +26,7 @@ from meshcut.data.answers import parse_answers
 from meshcut.data.converting import converted
 from meshcut.data.cursor import DISPROVED, Cursor, Cursors
 from meshcut.data.old_places import OldPlaces
-from meshcut.data.reading import Through, feed_of
+from meshcut.data.reading import Reading, Through, feed_of
 from meshcut.data.resuming import fingerprints_of
 from meshcut.data.seeding import mixed
 from meshcut.data.sources import Source, Streamed, recording_sources
@@ -130,6 +130,24 @@ class DataCheck:
         data. Until a commit has recorded any, only the first batch is compared, with the last command's.
         """
         self._source, self._code = source, code
+        if not (change := self._find_change(compared)):
+            self._confirm_next_step()
+        return change
+
+    def _confirm_next_step(self) -> None:
+        """Refuses the next step if an unbroken run would, for something that the commit's step has left in Python."""
+        record, step, job = self._record, self._step, self._job
+        if not (record and record.cursors and record.chain.last == step < self._training.steps):
+            return
+        is_due = not (record.chain.is_empty or record.chain.was_given(step) or self._training.like)
+        if is_due and job.frontend.may_leave_notes(step - 1) and self._is_as_before():
+            for number, cursor in ((step - 1, record.cursors.before_last), (step, self.cursors.now)):
+                with user_code(f"running batch({number})", remedy=""), Reading(job.batch, cursor).batch(number):
+                    job.batch(number)
+                job.frontend.confirm_step(number)
+
+    def _find_change(self, compared: Job) -> str | None:
+        source = self._source
         borrowed, record = self._beginning.borrowed, self._record
         if self._training.like:
             self._begin_new_chain(self._as_the_run_went_on())

@@ -23,7 +23,7 @@ import torch
 
 from meshcut.errors import BadInput
 from meshcut.frontend.torch import private
-from meshcut.frontend.torch.batches.delivery import Batches, leaves_of
+from meshcut.frontend.torch.batches.delivery import Batches, is_array, leaves_of, map_leaves
 from meshcut.frontend.torch.recording.recorded import Phase, Recorded
 from meshcut.frontend.torch.recording.recorded_run import RecordedRun
 from meshcut.frontend.torch.recording.schedule import PROBED_STEPS
@@ -37,7 +37,7 @@ from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.recordings import Numbering
 from meshcut.frontend.torch.symbolic.refusals import Crossing, lines_of_first
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
-from meshcut.frontend.torch.symbolic.tripwires import Alarm
+from meshcut.frontend.torch.symbolic.tripwires import Alarm, Tripwire
 from meshcut.frontend.torch.symbolic.values import Value
 from meshcut.frontend.torch.tracing.memo import Memo
 from meshcut.frontend.torch.tracing.session import changes_between
@@ -98,6 +98,26 @@ class Tape:
             self._require_changes_unread(now, batch, label)
             self._require_no_history(assignments, batch, label)
             self._confirm_once(batch, f"the step after {label}")
+
+    def may_leave_notes(self, batch: Any) -> bool:
+        """Tells whether a step may leave one of the user's variables changed. With no batch, any other text counts."""
+        alarm, before = Alarm(), self._snapshot()
+
+        def hidden(name: str, leaf: Any) -> Any:
+            alarm.path = name if isinstance(leaf, enum.Enum) else alarm.path  # No tripwire notices `is`.
+            return leaf if leaf is None or is_array(leaf) else Tripwire(alarm, name, leaf)
+
+        self._watch.restart()
+        try:
+            with alarm.armed():
+                self.rerun(map_leaves(hidden, self._batches.first) if batch is None else batch)
+            is_set = self._watch.has_changed()  # The recording had stand-ins for some functions.
+            changed = self._changed_variables(self._snapshot(), lambda x: is_set(x) or not callable(x.was))
+            return bool(alarm.path) or not all(map(_is_a_packages, changed))
+        except BadInput:
+            return True
+        finally:
+            before.restore()
 
     def _require_leaves_in_place(self, now: Snapshot, label: str) -> None:
         """A rerun compares the values of the state's tensors, so their variables must still hold them."""

@@ -294,6 +294,12 @@ class Wall:
                     f"batch({step})",
                 )
 
+    def may_leave_notes(self, step: int) -> bool:
+        """Tells whether a step may leave a variable otherwise than the recording has."""
+        with self.as_recorded():
+            tape = self._tapes[batches := self._steady(step).batches][batches]
+            return not self.is_pure and tape.may_leave_notes(self._latest[1] if self._latest[0] == step else None)
+
     def confirm(self, batch: Any, step: int, label: str, scheduled_to: int | None = None) -> None:
         """Does the same for any batch, which errors call `label`."""
         if self.is_pure and step >= _PROBED_BATCHES:

@@ -27,7 +27,7 @@ stand_ins: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 So do the tensors that stand for one of two others, as the result of `max` does.
 """
-may_be_numbers: Any = WeakIdKeyDictionary()  # type: ignore[no-untyped-call]
+may_be_numbers: Any = WeakIdKeyDictionary()
 """Those tensors among them that may be numbers in eager PyTorch, each with what mixed.py knows of it."""
 
 _UNKNOWN = object()

@@ -61,7 +61,7 @@ def note_choice(result: torch.Tensor, holds: torch.Tensor, one: Any, other: Any)
             kind = type(np.asarray(each.kind())[()]) if isinstance(each, Number) and each.is_numpys else None
             tests, kinds = [*tests, False], kinds | {kind or (each.kind if isinstance(each, Number) else type(each))}
     if kinds:
-        _mark(result, None if any(each is None for each in tests) else torch.where(holds, *tests), kinds)
+        _mark(result, None if any(each is None for each in tests) else torch.where(holds, tests[0], tests[1]), kinds)
 
 
 def after_call(result: Any, function: Any, name: str, args: Sequence[Any]) -> Any:

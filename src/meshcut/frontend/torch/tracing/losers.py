@@ -24,7 +24,7 @@ _MAY_BEGIN_EARLY = ("adam", "adamax", "adadelta", "adagrad", "adafactor", "nadam
 def selecting(session: Session, replay: Replay) -> Iterator[None]:
     """Returns the context for one call of the user's code."""
     updates = private.replacing_updates(private.OPTIMIZERS_MODULES, private.ALL_UPDATES, partial(_update, replay))
-    with setting(extremes.run_only_if, partial(_run_only_if, session, replay)), updates:
+    with setting(extremes.run_only_if, lambda *given: _run_only_if(session, replay, *given)), updates:
         yield
 
 

@@ -29,6 +29,7 @@ from meshcut.frontend.torch.job import job
 from meshcut.frontend.torch.state.scalars import as_number
 from meshcut.frontend.torch.symbolic.numbers import Number
 from meshcut.frontend.torch.symbolic.tensors import TracedTensor
+from meshcut.frontend.torch.symbolic.tripwires import Tripwire
 from meshcut.frontend.torch.tracing.device_arguments import with_any_device_map
 from meshcut.frontend.torch.tracing.loading import loading_lazily
 from meshcut.frontend.torch.tracing.replay import Replay
@@ -83,7 +84,8 @@ def from_trainer(mesh: Mapping[str, int], trainer: Any, **options: Any) -> Job:
         return model, own.optimizer
 
     def step(_: Any, optimizer: Any, batch: Any) -> dict[str, Any]:
-        with made.loaders.sharing.guarding("The step", batch["changed"]), _in_one_chunk():
+        changed = "" if type(batch["changed"]) is Tripwire else batch["changed"]  # It is no text of the user's.
+        with made.loaders.sharing.guarding("The step", changed), _in_one_chunk():
             return _take_step(made.loaders, optimizer, batch)
 
     def evaluate(_: Any, batch: Any) -> dict[str, Any]:
