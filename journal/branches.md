@@ -45,11 +45,25 @@ Python returns one operand, so the other leaves autograd's graph. A trial refuse
 Instead (`symbolic/extremes.py`), each node gets the condition under which eager PyTorch would run it: a set of terms, in which both sides of a choice add up to the choice's own condition.
 Gradients are masked only where a node's condition is not that of the next. If no leaf is reached, eager PyTorch raises an error, so a leaf that is reached whenever any is counts as certain. That is what lets a sum of hinges be the whole loss.
 
-A leaf that is not certain may have None. Selecting each optimizer's update for it would not cover the user's own `if p.grad is not None`. So its gradient may not be read, unless a later pass makes it certain, or its optimizer is SGD with neither momentum nor decay.
+A leaf that is not certain may have None. The user's code may not fetch its gradient, since it might only test `is not None`. PyTorch's own updates are undone for it unless it was reached (`tracing/losers.py`).
+That happens in the functions that take lists of weights, and not around `step`, which would call the optimizer's hooks once for each condition. A check that two losses never tie was weighed for `max(a, b) + min(a, b)`, but two heads that begin as copies tie at once.
+We first found those functions by the module of the optimizer's class. `Adafactor` and `Muon` claim `torch.optim` as theirs, so they silently stepped with zeros, and an optimizer that a step makes was missed. All of `torch.optim` is now covered.
 
-If no leaf is reached after all, the run ends, again except under such SGD. A hook on such a leaf is refused. One further up the loser's graph cannot be seen, and runs with zeros. What it returns is masked, but what it counts is not, which is an open bug.
+If no leaf is reached after all, the run ends, except under SGD with neither momentum nor decay. A hook on such a leaf is refused.
+Autograd does not show the hooks further up, but each has made a `RemovableHandle`. So during the pass each hook of the step, and each custom `backward`, asks which node is running, and runs as a branch if that node is not certain.
+Tracing the pass with `sys.setprofile` would have found them too, at a cost to every operator.
+
+## The class of a choice
+
+One tensor stands for "this tensor or that number", and carries the condition under which it is a tensor (`symbolic/mixed.py`). Python's operators pass that on. `isinstance` answers with it, so the `if` that follows is selected as any other.
+
+| Weighed | Why it lost |
+|---|---|
+| Refuse the question | `x.item() if torch.is_tensor(x) else x` is right, and common. |
+| Replace the builtin `isinstance` | It slows the whole interpreter and all threads. Only the user's modules get the stand-in. |
+| Let every `if` choose between tensors that need gradients | It would spread the leads below. An `if` may do so only after such an answer, as in `if not torch.is_tensor(x): x = torch.tensor(x)`. |
 
 ## Leads that are left
 
 An independent test saw these in one process, and none has been fixed: `0.0 if c else -0.0` loses its sign, an integer above 2**53 that is selected with a float is rounded,
-`retain_grad` on the loser of `max` gives zeros for None, and `max(0.0, t).requires_grad` is always true. An unread Python integer that passes 64 bits can now end a run.
+and `max(0.0, t).requires_grad` is always true. By reading, a Python counter in a checkpoint's function also counts a recomputation that only a loser needs. An unread Python integer that passes 64 bits can now end a run.

@@ -8,7 +8,7 @@
 
 **Fix.** Only PyTorch's own code may fetch such a gradient at all. A pass in a branch makes nothing certain, and neither does one that does not add to that leaf.
 The same test found a hinge over a reentrant checkpoint refused. The checkpoint's own pass now starts from its node's condition.
-It also found `max(a, b) + 0.1 * min(a, b)` refused for two heads. That stays, since on a tie both choose `a`, and the other head has None.
+It also found `max(a, b) + 0.1 * min(a, b)` refused for two heads. That has [its own entry](max_plus_min_of_two_heads_is_refused.md).
 
 **Test.** `test_no_way_leads_round_the_refusal_of_a_gradient_that_may_be_none`, and the checkpoint in `test_max_and_min_have_the_gradients_of_eager_pytorch`.
 

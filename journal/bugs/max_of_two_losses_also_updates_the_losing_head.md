@@ -6,9 +6,9 @@
 
 **Cause.** `max` was `torch.where`.
 
-**Fix.** [Each node of the backward pass gets a condition](../branches.md#max-and-min), and passes on nothing unless it holds. The use of a gradient that may be None is refused, except by plain SGD. The result may be its operand, so a write to either is refused if the other is used later.
+**Fix.** [Each node of the backward pass gets a condition](../branches.md#max-and-min), and passes on nothing unless it holds. PyTorch's updates are undone for a gradient that is None, and any other use of it is refused. The result may be its operand, so a write to either is refused if the other is used later.
 
-**Still open.** A backward hook on an activation that only the loser needs still runs, so what it counts or stores can differ.
+A backward hook that only the loser needs still counted its calls. It now runs as a branch, as does a custom `backward`. A checkpoint that writes to a tensor as it is recomputed there is refused, and so is reading a `retain_grad`. Each such hook costs a snapshot.
 
 **Test.** The last tests of `tests/torch/test_branch_effects.py`, and `test_drawn_branches.py`.
 

@@ -8,8 +8,8 @@
 
 **Fix.** `+=` and its like give a new tensor, and the use of the old one is refused. The result gets the narrowest dtype that holds the number, and 1 minus it, to four digits. A test with `is` is refused, as for a computed number.
 
-**Still open.** The class. Refusing the question of its class would refuse `x.item() if torch.is_tensor(x) else x`, which is right.
+A question about [its class](../branches.md#the-class-of-a-choice) is answered by the choice's condition, or refused. `if torch.is_tensor(x): loss += x` is now refused, as any branch that writes to a tensor with a gradient is.
 
-**Test.** `adds_to_a_tensor_or_a_number`, `asks_which_has_won`, `test_a_number_that_is_chosen_over_a_tensor_keeps_its_digits`, and the expected failure `test_a_number_that_is_chosen_over_a_tensor_stays_a_number`.
+**Test.** `adds_to_a_tensor_or_a_number`, `asks_which_has_won`, `test_a_number_that_is_chosen_over_a_tensor_keeps_its_digits`, and `test_a_number_that_is_chosen_over_a_tensor_stays_a_number`.
 
 **Cost.** A copy of a scalar.

@@ -8,8 +8,8 @@
 
 **Fix.** A generator whose first place a step has drawn from must end the step further on in the same stream. Any other step is refused, with the advice to seed before the draw.
 
-**Still open.** A second test (`draws_that_are_rewound_after_others_do_not_come_again`) rewinds only a step's last draws, which the next step repeats in eager PyTorch. Refusing that would refuse every step with dropout that ends by sampling under `fork_rng`, where the overlap is an accident. It is the expected failure `test_the_last_draws_of_a_step_come_again_if_it_rewinds_them`.
+A second test (`draws_that_are_rewound_after_others_do_not_come_again`) rewinds only a step's last draws, which the next step repeats in eager PyTorch. That is refused if the first rewound draw has the distribution or the size of the step's first one. Refusing all would refuse every step with dropout that ends by sampling under `fork_rng`, where the overlap is an accident of the device's generator. Giving those draws the next step's key was weighed, but which they are shows only when the step has ended, so it needs a second recording, and the same in `check`.
 
-**Test.** `test_a_step_whose_draws_the_next_would_repeat_is_refused`.
+**Test.** `test_a_step_whose_draws_the_next_would_repeat_is_refused` and `test_a_step_whose_last_draws_the_next_would_begin_with_is_refused`.
 
 **Cost.** A step whose only draws are inside `fork_rng` is refused even if `batch` would move the generator on.

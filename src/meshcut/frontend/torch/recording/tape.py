@@ -68,6 +68,7 @@ class Tape:
         self._run, self._phase, self._batches, self._recorded, self._function = run, phase, batches, recorded, function
         self._reached, self._assigned = recorded.footprint
         self._memo, self._tried = Memo(), set[tuple[int, Any]]()
+        self._has_left_notes = False
         self._repeating: Recorded | None = None
         """The latest rerun that was found to repeat the recording."""
         self._title = f"`{getattr(function, '__name__', 'evaluate')}`" if function else "The step"
@@ -93,6 +94,7 @@ class Tape:
         self._watch.restart()
         self._confirm_once(batch, label)
         if not self._watch.is_unchanged():
+            self._has_left_notes |= self._has_changed_users_variable()
             assignments, now = self._watch.assignments(), self._snapshot()
             self._require_leaves_in_place(now, label)
             self._require_changes_unread(now, batch, label)
@@ -111,13 +113,14 @@ class Tape:
         try:
             with alarm.armed():
                 self.rerun(map_leaves(hidden, self._batches.first) if batch is None else batch)
-            is_set = self._watch.has_changed()  # The recording had stand-ins for some functions.
-            changed = self._changed_variables(self._snapshot(), lambda x: is_set(x) or not callable(x.was))
-            return bool(alarm.path) or not all(map(_is_a_packages, changed))
+            return bool(alarm.path) or self._has_left_notes or self._has_changed_users_variable()
         except BadInput:
             return True
         finally:
             before.restore()
+
+    def _has_changed_users_variable(self) -> bool:
+        return not all(map(_is_a_packages, self._watch.changed_variables()))
 
     def _require_leaves_in_place(self, now: Snapshot, label: str) -> None:
         """A rerun compares the values of the state's tensors, so their variables must still hold them."""

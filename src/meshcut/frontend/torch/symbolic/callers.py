@@ -24,7 +24,7 @@ _FRONT_END = "meshcut.frontend.torch"
 _SESSION = f"{_FRONT_END}.tracing.session"
 _FROM_THE_HUB = "transformers_modules"
 """The package of models whose code Transformers has downloaded. It counts as a library."""
-_ASKING = ("__instancecheck__", "isscalar", "ask")
+_ASKING = ("__instancecheck__", "isscalar", "ask_for_class")
 """These look at a class for their caller, as `functools.singledispatch` does."""
 _SHOWING = (
     "print",

@@ -71,7 +71,7 @@ class Masked:
     @property  # type: ignore[misc]
     def __class__(self) -> type:
         """It cannot pass for a tensor, since PyTorch's C++ asks too. So Python that asks is refused."""
-        asker = sys._getframe(1)
+        asker = sys._getframe(2 if sys._getframe(1).f_code.co_name == "ask_for_class" else 1)  # See mixed.py.
         if asker.f_code.co_name == "is_tensor" or (
             is_model_file(asker.f_code.co_filename) and "isinstance" in calling_line()
         ):

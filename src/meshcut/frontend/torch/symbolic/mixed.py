@@ -86,7 +86,7 @@ def after_call(result: Any, function: Any, name: str, args: Sequence[Any]) -> An
 def answering(question: Callable[..., bool]) -> Callable[..., Any]:
     """Returns a stand-in for `isinstance` or its like, which gives a model's code a `Number` if that varies."""
 
-    def ask(obj: Any, *more: Any) -> Any:
+    def ask_for_class(obj: Any, *more: Any) -> Any:
         as_it_is = question(obj, *more)
         if not (found := _mixed(obj)) or not is_model_file(sys._getframe(1).f_code.co_filename):
             return as_it_is
@@ -98,7 +98,7 @@ def answering(question: Callable[..., bool]) -> Callable[..., Any]:
         found.owner.has_told_classes = True
         return Number(found.is_tensor if as_it_is else ~found.is_tensor)
 
-    return ask
+    return ask_for_class
 
 
 def require_one_class(thing: Any) -> None:
