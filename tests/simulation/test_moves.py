@@ -191,14 +191,14 @@ def test_a_disk_that_delays_no_step_moves_nothing():
 
 
 def test_a_save_that_is_slow_everywhere_names_no_machine():
-    world = with_large_state(send_s=10.0, commit_every=2)
+    world = with_large_state(send_s=10.0, commit_every=2, keep_every=2)
     run_until(world, "commit", 3)
     assert not world.events("slow") and "on 3 of 3 machines" in world.events("waiting")[0]["reason"]
 
 
 @pytest.mark.parametrize("commit_every", [2, 60], ids=["steps wait", "steps go on"])
 def test_the_one_machine_that_is_late_with_its_saves_is_named_and_moves_if_steps_wait(commit_every):
-    world = with_large_state(send_s=0.25, commit_every=commit_every)
+    world = with_large_state(send_s=0.25, commit_every=commit_every, keep_every=commit_every)
     world.machines["host1"].send_s = 8.0
     world.run(200)
     assert set(slow_hosts(world)) == {"host1"} and len(slow_hosts(world)) <= 3
