@@ -271,6 +271,27 @@ class Uncommitted(Exception):
     """A job has ended without committing the steps that it had reported."""
 
 
+def test_a_job_that_is_interrupted_commits_before_it_is_cancelled(slurm, tmp_path, hurry):
+    """Its save is held until it has begun, and Slurm is seen to leave the job running, with no KillWait to meet."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, time\n"
+        "def replace(old, new, replace=os.replace):\n"
+        f"    while os.path.basename(new).startswith('rank-') and not os.path.exists({str(tmp_path / 'go')!r}):\n"
+        f"        open({str(tmp_path / 'saving')!r}, 'w').close(), time.sleep(0.05)\n"
+        "    replace(old, new)\n"
+        "os.replace = replace\n"
+    )
+    slurm.environment["PYTHONPATH"] = str(tmp_path)
+    flags = *MESH, "--set", f"hurry={hurry}", "--commit-every", 10**6
+    (job := Submitted(slurm, tmp_path / "run", *flags, steps=10**6)).await_event("step")
+    slurm.run("scancel", "--signal=INT", job.job)
+    eventually(lambda: (tmp_path / "saving").exists() and job.state == "RUNNING")
+    (tmp_path / "go").touch()
+    job.await_end("CANCELLED")
+    assert job.status()["committed_step"] == job.events("step")[-1]["step"]
+    assert slurm.field(job.job, "RestartCnt") == "0" and "Traceback" not in job.output
+
+
 @pytest.mark.xfail(strict=True, raises=Uncommitted, reason="Slurm kills a cancelled job after KillWait.")
 def test_a_cancelled_job_with_a_long_save_commits(slurm, tmp_path, hurry):
     (tmp_path / "sitecustomize.py").write_text(

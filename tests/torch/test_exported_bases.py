@@ -93,6 +93,13 @@ def test_an_adapter_is_not_exported_onto_a_base_that_has_been_replaced():
         exports_its_base("run")
 
 
+def test_an_export_says_that_it_cannot_check_a_base_that_this_machine_lacks():
+    meshcut.train(job_on("sft"), steps=1, run_dir="run")
+    os.rename("sft", "elsewhere")
+    with pytest.warns(UserWarning, match="sft, which this machine does not have"):
+        meshcut.export("run", "out", huggingface=True)
+
+
 def test_an_adapter_gets_its_base_if_a_fork_with_other_leaves_names_another():
     meshcut.train(job_on("published", momentum=0.9), steps=1, run_dir="run")
     change = {"allow_changes": ["state"], "drop_leaves": "^optimizer"}

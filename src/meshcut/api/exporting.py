@@ -113,6 +113,11 @@ def _proved_folder(reader: OpenCommit, accepts_unproved: bool) -> ModelFolder:
                 f"{notes[-1]} Put that base back, or run the same `meshcut train` again, after which the export has "
                 "its own base. A finished run trains no further."
             )
+    for unseen in sorted(folder.base_configs.keys() - folder.named_bases):
+        notes.append(
+            f"The adapter opens on {unseen}, which this machine does not have, so that base could not be checked. "
+            "Export where it is to have that done."
+        )
     if folder.difference:
         notes.append(f"The folder opens as another model than the trained one: {folder.difference}.")
     if not folder.is_checked:

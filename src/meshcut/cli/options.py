@@ -10,7 +10,7 @@ import typer
 
 from meshcut.errors import BadInput
 from meshcut.sharding import Mesh
-from meshcut.storage.permissions import refuse_if_planted
+from meshcut.storage import carried
 
 EngineOption = Annotated[str | None, typer.Option("--engine", help="native, the default on CPUs, or jax.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="End standard output with one JSON object.")]
@@ -53,8 +53,7 @@ def read_file(path: Path | None, flag: str) -> bytes | None:
     if path is None:
         return None
     try:
-        refuse_if_planted(path)
-        return path.read_bytes()
+        return carried.read_named(path)
     except OSError as error:
         raise BadInput(f"{flag} {path} cannot be read: {error.strerror}. Check the path.") from None
 

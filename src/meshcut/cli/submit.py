@@ -160,7 +160,10 @@ def _with_slurm(flags: SubmitFlags) -> None:
         _show(batch_script(request), figures, flags)
         return
     job = queueing.queue(request)
-    text = f"Submitted Slurm job {job}. Follow it with: meshcut status {flags.run_dir}"
+    text = (
+        f"Submitted Slurm job {job}. Follow it with: meshcut status {flags.run_dir}\n"
+        f"To commit and stop: scancel --signal=INT {job}"
+    )
     print(json.dumps(figures | {"job": job}) if flags.as_json else text)
 
 

@@ -157,8 +157,7 @@ class Mandate(msgspec.Struct):
     def vet_code(self, code: JobCode) -> JobCode:
         """Has a trial hand its launcher the very copy that it has run, and what it has compiled."""
         if self.code_path:
-            planned = SubmittedCode.of(code, _name_of(self.parent) if self.parent else "")
-            planned = replace(planned, compiled=carried.pack())
+            planned = SubmittedCode.of(code, _name_of(self.parent) if self.parent else "").with_carried()
             Path(self.code_path).write_bytes(msgspec.msgpack.encode(Planned(planned, self.parent, self.inherited)))
         return code
 

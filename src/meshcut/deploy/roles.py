@@ -148,6 +148,8 @@ class Report(msgspec.Struct, frozen=True):
     progress: Progress = msgspec.field(default_factory=Progress)
     free_address: str = ""
     """Where a coordinator could listen, if it has failed and another process has its port."""
+    is_cancelled: bool = False
+    """Whether the user has asked for the job to end once it has committed."""
 
     @property
     def has_ended_well(self) -> bool:

@@ -13,7 +13,7 @@ import msgspec
 
 from meshcut.errors import BadInput
 from meshcut.hardware.target import Accelerator, Gpu, Link, Target, Tpu, WorkCosts
-from meshcut.storage.permissions import refuse_if_planted
+from meshcut.storage import carried
 
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
@@ -118,7 +118,7 @@ def find_target(given: str | os.PathLike[str] | Target) -> Target:
         return given
     if given in TARGETS:
         return TARGETS[str(given)]
-    if not os.path.isfile(given):
+    if not os.path.isfile(given) and Path(given) not in carried.submitted:
         raise BadInput(f'There is no target "{given}". Choose one of {", ".join(TARGETS)}, or name a JSON file.')
     return read_target(Path(given))
 
@@ -133,8 +133,7 @@ def target_for_device_kind(device_kind: str) -> Target | None:
 def read_target(path: Path, base: Target = Target()) -> Target:
     """Reads a JSON file with some of `Target`'s fields. The rest are `base`'s, or those of the target under "like"."""
     try:
-        refuse_if_planted(path)
-        given = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+        given = msgspec.json.decode(carried.read_named(path), type=dict[str, Any])
         if (like := given.pop("like", None)) is not None:
             if like not in list(TARGETS):
                 raise ValueError(f'"like" must be one of {", ".join(TARGETS)}')

@@ -13,6 +13,7 @@ from meshcut.errors import BadInput
 from meshcut.project import entering, packing
 from meshcut.project.code import Entry, JobCode, Kind, digest_of, digest_of_file
 from meshcut.project.copy import ChangedMeanwhile, Copy
+from meshcut.project.missing import missing_settings
 from meshcut.project.modules import own_modules
 from meshcut.project.reads import Reads, refuse_changes
 
@@ -148,11 +149,11 @@ def _stay_inside(copy: Copy) -> entering.Presence:
 
 
 def _refuse_own_changes(copy: Copy) -> None:
-    """Data may change while a job runs, since its batches are compared. Its code may not, and no setting may go."""
+    """Data may change while a job runs, since its batches are compared. Its code may not, and no folder may go."""
     refuse_changes(copy, {path: digest for path, digest in copy.code.outside.items() if path.endswith(".py")})
-    for path in (os.fsdecode(name) for name, stamp in copy.at_start.items() if not stamp and copy.code.is_complete):
-        if path in copy.files and copy.files[path].kind is Kind.TEXT:
-            copy.refuse_if_changed(path, "It is missing, and the job may look for it before reading it")
+    for path in missing_settings(copy):
+        if not os.path.isdir(os.path.dirname(path)):
+            copy.refuse_if_changed(path, "Its folder is missing, and the job may look for that before reading it")
 
 
 def _printable(paths: set[str]) -> tuple[str, ...]:

@@ -17,6 +17,7 @@ from stat import S_ISREG
 from types import ModuleType
 from typing import Any
 
+from meshcut.project import missing
 from meshcut.project.code import Stamp, is_within
 from meshcut.project.copy import IGNORE_FILE, Copy
 from meshcut.project.own_code import is_users_code
@@ -41,6 +42,8 @@ class Opening:
     def installed(self) -> Iterator[None]:
         """Runs a block in which Python asks the copy."""
         _replace_functions()
+        if not all(self._copy.at_start.values()):
+            missing.replace_other_looks(_status_if_missing)
         folders = map(self._copy.here, self._copy.code.search_path)
         sys.path += [each for each in folders if each not in map(os.path.realpath, sys.path)]
         sys.meta_path.insert(0, self)
@@ -71,6 +74,10 @@ class Opening:
         """Returns the copy's stamp, unless the disk's will do."""
         return self._copy.stamp_for(self.real_path(name))
 
+    def status_if_missing(self, name: Any) -> os.stat_result | None:
+        """Returns the status of a settings file that only the copy has, or None for any other name."""
+        return missing.status_of(self._copy, lambda: self.real_path(name))
+
     def is_copied(self, name: str) -> bool:
         """Tells whether the copy has a file."""
         return self.real_path(name) in self._copy.files
@@ -85,6 +92,8 @@ class Opening:
             self._note_write(arguments[0])
         elif event == "os.remove":
             self._note_write(*arguments)
+        elif event in LISTING_EVENTS and self._is_jobs_turn():
+            missing.refuse_listing(self._copy, arguments[0])
         elif event == "os.rename":
             self._note_write(arguments[0], arguments[2], is_moved=True)
             self._note_write(arguments[1], arguments[3], is_moved=True)
@@ -168,9 +177,18 @@ class _Open:
         return "open"
 
 
+def _status_if_missing(name: Any) -> os.stat_result | None:
+    return _active[-1].status_if_missing(name) if _active else None
+
+
 def stat(path: Any, *, dir_fd: int | None = None, follow_symlinks: bool = True) -> os.stat_result:
     """Stands in for `os.stat`."""
-    found = _pythons_stat(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks)
+    try:
+        found = _pythons_stat(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks)
+    except FileNotFoundError:
+        if dir_fd is None and (copied := _status_if_missing(path)):
+            return copied
+        raise
     stamp = _active[-1].stamp_for(path) if _active and dir_fd is None and S_ISREG(found.st_mode) else None
     if not stamp:
         return found

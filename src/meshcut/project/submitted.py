@@ -9,6 +9,7 @@ import msgspec
 
 from meshcut.errors import BadInput
 from meshcut.project.code import Entry, JobCode, Kind
+from meshcut.storage import carried
 from meshcut.system.descriptors import memory_file, path_of
 
 SOURCES_VARIABLE = "MESHCUT_SUBMITTED_SOURCES"
@@ -26,11 +27,18 @@ class SubmittedCode(msgspec.Struct, frozen=True):
     """The name of the commit at which a fork is to begin."""
     compiled: dict[str, bytes] = {}
     """The trial's files of the compiler's cache. A command that traces the same program need not plan it again."""
+    named: dict[bytes, bytes] = {}
+    """The compressed contents of the files that flags name, by their paths as given."""
 
     @staticmethod
     def of(code: JobCode, parent: str = "") -> "SubmittedCode":
         """Packs a copy."""
         return SubmittedCode(zlib.compress(msgspec.msgpack.encode(code)), code.frozen_at, code.job_file, parent)
+
+    def with_carried(self) -> "SubmittedCode":
+        """Returns it with the files that this trial has used."""
+        named = {os.fsencode(path): zlib.compress(text) for path, text in carried.named.items()}
+        return msgspec.structs.replace(self, compiled=carried.pack(), named=named)
 
     def unpacked(self) -> JobCode | None:
         """Returns the copy, if one was submitted."""
@@ -40,6 +48,9 @@ class SubmittedCode(msgspec.Struct, frozen=True):
 
     def within(self, most_bytes: int) -> "SubmittedCode":
         """Returns it with as many texts as fit. The job's own modules come first, and then the smallest files."""
+        if (named_bytes := sum(map(len, self.named.values()))) > most_bytes // 2:  # The machines must have them then.
+            return msgspec.structs.replace(self, named={}).within(most_bytes)
+        most_bytes -= named_bytes
         if len(self.packed) + sum(map(len, self.compiled.values())) <= most_bytes:
             return self
         if len(self.packed) <= most_bytes or not (code := self.unpacked()):
@@ -50,7 +61,7 @@ class SubmittedCode(msgspec.Struct, frozen=True):
         while room:
             thinner = SubmittedCode.of(code.with_entries(_thinned(entries, files, room)), self.parent)
             if len(thinner.packed) <= most_bytes:
-                return thinner
+                return msgspec.structs.replace(thinner, named=self.named)
             room = room * 2 // 3 if room > 1000 else 0
         raise BadInput(
             f"The project has {len(entries):,} names, which take over {most_bytes:,} bytes. "
@@ -76,6 +87,8 @@ def _thinned(entries: list[Entry], files: list[Entry], room: int) -> list[Entry]
 
 @functools.cache
 def submitted_code() -> SubmittedCode:
-    """Returns what was offered to this command. The commands that its job may start do not get it."""
+    """Takes what was offered to this command, and returns it. The commands that its job may start do not get it."""
     place = os.environ.pop(SOURCES_VARIABLE, None)
-    return msgspec.msgpack.decode(Path(place).read_bytes(), type=SubmittedCode) if place else SubmittedCode()
+    code = msgspec.msgpack.decode(Path(place).read_bytes(), type=SubmittedCode) if place else SubmittedCode()
+    carried.submitted.update({Path(os.fsdecode(path)): zlib.decompress(text) for path, text in code.named.items()})
+    return code

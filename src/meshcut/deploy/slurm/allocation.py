@@ -235,6 +235,11 @@ class Allocation(msgspec.Struct):
                     excused = msgspec.structs.replace(own, is_excused=True)
                     records.create(self.record_at + 1, msgspec.json.encode(excused))
 
+    def cancel(self) -> None:
+        """Ends the job for good. Like `requeue`, it keeps trying."""
+        say("the run has stopped as asked, and the job is cancelled.")
+        _insist(lambda: slurm.ask_slurm("scancel", self.job))
+
     def requeue(self, why: str) -> bool:
         """Sends the job back to the queue unless it was cancelled, and returns whether it was this call that did.
 

@@ -6,7 +6,7 @@ It starts one Slurm job step on each node: `meshcut train` on the first two, of 
 - the commit log has `--steps`, and a coordinator has ended well;
 - the coordinators have reported an error, which another allocation would meet again;
 - too many allocations have committed nothing, or a later one has taken over (see allocation.py); or
-- it is cancelled.
+- it is cancelled. After `scancel --signal=INT` it first commits, however long that takes, and then cancels itself.
 
 Whatever else happens, it goes back to the queue. node.py sees to that if this program's own node is lost.
 """
@@ -285,6 +285,8 @@ class _Script:
     def _go_back(self, why: str) -> None:
         allocation = self._allocation
         allocation.check_is_latest(allocation.run.open_records())
+        if any(report.is_cancelled for step in self._steps if (report := step.report())):
+            allocation.cancel()
         allocation.excuse_if_preempted()
         allocation.requeue(why)
         allocation.require_holders()

@@ -45,13 +45,14 @@ class _Node:
         self._allocation, self._position = allocation, position
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
         self._process: subprocess.Popen[bytes] | None = None
-        self._was_stopped = False
+        self._was_stopped = self._is_cancelled = False
         self._orders: queue.Queue[NodeOrders | None] = queue.Queue()
         self._has_news = threading.Event()
         self._may_leave = threading.Event()
 
     def run(self) -> None:
-        signal.signal(signal.SIGTERM, self._on_signal)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(number, self._on_signal)
         start_helper("slurm", self._watch_slurm)
         start_helper("script", self._listen_to_script)
         listener = self._open_port() if self._position < COORDINATORS else None
@@ -63,7 +64,8 @@ class _Node:
             process.terminate()
         start_helper("successor", lambda: self._watch_for_successor(process))
         code = self._await_exit(process)
-        _tell_script(Report(code, self._was_stopped, find_result(self._output) if code == 0 else ""))
+        result = find_result(self._output) if code == 0 else ""
+        _tell_script(Report(code, self._was_stopped, result, is_cancelled=self._is_cancelled))
         self._may_leave.wait()
 
     def _open_port(self) -> socket.socket | None:
@@ -89,11 +91,14 @@ class _Node:
                 had_finished = bool(find_result(self._output)) and self._allocation.run.is_done()
 
     def _on_signal(self, number: int, _: object) -> None:
-        """Takes the warning, a preemption, or the allocation's end. Only Slurm's controller can say which it is."""
-        self._was_stopped = True
+        """Takes the warning, a preemption, or the allocation's end. Only Slurm's controller can say which it is.
+
+        SIGINT is the user's `scancel --signal=INT`. The command may have had it too, and would not commit after two.
+        """
+        self._was_stopped, self._is_cancelled = True, self._is_cancelled or number == signal.SIGINT
         self._has_news.set()
         if self._process:
-            self._process.send_signal(number)
+            self._process.terminate()
 
     def _leave(self, how: signal.Signals) -> None:
         """Ends the command with this signal, if it has started, and then this program."""
@@ -109,7 +114,7 @@ class _Node:
             if not self._allocation.is_intact():
                 break
         with contextlib.suppress(MeshcutError):
-            if self._allocation.requeue("its time is up, or its first node is lost"):
+            if not self._is_cancelled and self._allocation.requeue("its time is up, or its first node is lost"):
                 self._allocation.require_holders()
         self._leave(signal.SIGTERM)
 
