@@ -99,6 +99,15 @@ def test_a_given_batch_does_not_hide_a_change_to_the_earlier_ones(tmp_path):
         meshcut.train(job, steps=11, run_dir=tmp_path)
 
 
+def test_a_given_batch_uses_up_none_of_the_jobs_own(tmp_path):
+    job, seen = job_of(meshcut.data.Feed(np.arange(99, dtype=np.int32), batch_size=2)), []
+    with meshcut.open(job, run_dir=tmp_path) as run:
+        for is_given in (True, False, True, True, False, False, True):
+            seen += (run.step(np.int32([99, 99])) if is_given else run.step())["ids"].tolist()
+    assert [each for each in seen if each != 99] == [*range(6)]
+    assert meshcut.train(job, steps=9, run_dir=tmp_path).metrics["ids"] == [8, 9]  # It passes the recheck too.
+
+
 def test_a_called_function_sees_its_variables_as_they_are_now(tmp_path):
     def shifted(total):
         return total + shift

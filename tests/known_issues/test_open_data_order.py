@@ -11,15 +11,6 @@ pytestmark = pytest.mark.processes
 
 
 @STILL_OPEN
-def test_a_given_batch_uses_up_none_of_the_jobs_own(tmp_path):
-    feed = meshcut.data.Feed(np.arange(16, dtype=np.int32), batch_size=4)
-    job = meshcut.Job({"data": 1}, lambda key: 0, feed, lambda state, x: (state + 1, {"x": x}))
-    with meshcut.open(job, run_dir=tmp_path) as run:
-        run.step(np.int32([99] * 4))
-        shows(run.step()["x"].tolist() != [0, 1, 2, 3])
-
-
-@STILL_OPEN
 def test_a_stream_outside_a_fork_begins_with_its_first_epoch():
     class Growing:
         epoch = 0

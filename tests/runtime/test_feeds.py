@@ -183,7 +183,9 @@ def test_a_fork_after_given_batches_goes_on_as_a_resume_does(tmp_path):
         for n in range(1, 4):
             run.step(np.asarray(source(n)))
     with meshcut.open(job, run_dir=tmp_path / "fork", fork_from=tmp_path / "run") as run:
-        assert run.step()["first"] == 16
+        assert run.step()["first"] == 4
+    with meshcut.open(job, run_dir=tmp_path / "run") as run:
+        assert run.step()["first"] == 4
 
 
 def test_a_pytorch_job_goes_on_in_its_feed_with_other_weights(tmp_path):

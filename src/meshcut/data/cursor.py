@@ -3,8 +3,8 @@
     reached = ...                      # each batch loader reports the places that its rows have come to
     cursor = cursor.after(reached)     # the leader merges the reports of a step
 
-A place names the batch at which it holds. So one that nobody has reported on, as when a caller gives a step its batch,
-is still true, and a reader catches up from there.
+A place names the batch at which it holds. So one that nobody has reported on is still true, and a reader catches up from
+there. On its way it takes nothing for the steps to which a caller has given a batch.
 """
 
 import zlib
@@ -142,6 +142,8 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
     offsets: tuple[Offset, ...] = ()
     replays: bool = False
     """Whether a skip to a place has been found wrong, so that loops are replayed from their start."""
+    idle: tuple[tuple[int, int], ...] = ()
+    """Ranges of batches that move no place, each as its first and its stop. A caller has given others instead."""
 
     @property
     def last_read(self) -> int:
@@ -162,6 +164,10 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
         if not (news or called):
             return self
         return replace(self, sources=self.sources | news, called=furthest([*self.called, *called]))
+
+    def idle_until(self, stop: int) -> "Cursor":
+        """Returns a cursor that has had all its reports, after given batches. Its places hold at this batch."""
+        return replace(self, idle=((0, stop),))
 
     def within(self, room: int) -> "Cursor":
         """Returns the cursor with no more than so many bytes of bookmarks. The smallest ones stay."""
@@ -209,6 +215,14 @@ class Cursors(msgspec.Struct, frozen=True, omit_defaults=True):
         moved = (name for name, standing in now.sources.items() if standing is not before.get(name))
         undone = {name: before.get(name) or replace(now.sources[name], places={}) for name in moved}
         return Cursors(step, now, self.first, undone, any(each.is_unproven for each in reports))
+
+    def after_given(self, step: int) -> "Cursors":
+        """Returns the cursors after a step whose batch a caller has given."""
+        idle, first = self.first.idle, self.now.last_read
+        if idle and first <= idle[-1][1]:
+            idle, first = idle[:-1], min(idle[-1][0], first)
+        start = replace(self.first, idle=(*idle, (first, step)))
+        return Cursors(step, self.now.idle_until(step), start, is_unproven=self.is_unproven)
 
     def packed(self) -> bytes:
         """Returns what a commit holds. The streams' own states get the room that is left, most of it for `now`."""

@@ -96,11 +96,13 @@ class Reader:
     def go_on_from(self, cursor: Cursor) -> None:
         """Takes another cursor, and keeps what it knows of the lanes that have been at their places there."""
         is_same_chain = (cursor.seed, cursor.since) == (self.cursor.seed, self.cursor.since)
-        self.cursor, self._latest = cursor, {}
+        is_same_future, self.cursor, self._latest = cursor.idle == self.cursor.idle, cursor, {}
         vars(self).pop("_salts", None)
         known = {(name, lane): x for name, each in cursor.sources.items() for lane, x in each.places.items()}
         lanes = self._lanes.items() if is_same_chain else ()
         self._lanes = {key: lane for key, lane in lanes if key in known and lane.has_been_at(known[key])}
+        for key, lane in () if is_same_future else self._lanes.items():
+            lane.keep_only(known[key].step)
 
     @property
     def kept_bytes_a_lane(self) -> int:
@@ -141,6 +143,17 @@ class Reader:
             if steps and name in stage.sources:
                 yield stage, steps
 
+    def busy(self, first: int, stop: int) -> Iterator[range]:
+        """Yields those of these batches that take rows from the sources."""
+        idle = self.cursor.idle
+        for number in range(bisect.bisect_right(idle, first, key=lambda each: each[1]), len(idle)):
+            if idle[number][0] >= stop:
+                break
+            yield range(first, max(idle[number][0], first))
+            first = idle[number][1]
+        if first < stop:
+            yield range(first, stop)
+
     def origin(self, name: str, lane: int, step: int) -> tuple[Place, Form | None]:
         """Returns the cursor's place, from which this batch is to be reached."""
         standing = self.cursor.sources.get(name)
@@ -155,9 +168,10 @@ class Reader:
         if not place or place.step > step:
             place, form = self.origin(name, 0, step)
         for stage, steps in self.spans(name, place.step, step + 1):
-            source, before = stage.sources[name], range(steps.start, min(steps.stop, step))
+            source, stop = stage.sources[name], min(steps.stop, step)
             place, form = carried_over(name, place, form or source.form, source), source.form
-            place = advanced(place, stage.count(name, before), form.size, before.stop)
+            count = sum(stage.count(name, each) for each in self.busy(steps.start, stop))
+            place = advanced(place, count, form.size, stop)
         assert form
         self._latest[name] = place, form
         return place
@@ -234,6 +248,10 @@ class _Follower:
         own = self._recent.get(place.step)
         return own is not None and replace(own[0], bookmark=None) == replace(place, bookmark=None)
 
+    def keep_only(self, step: int) -> None:
+        """Forgets all but its place before a batch, since what it has read from there on is now for later batches."""
+        self._recent, self._kept, self._kept_bytes = {step: self._recent[step]}, {}, 0
+
     def _take(self, lane: Lane, stage: Stage, step: int) -> list[Any]:
         return [lane.take(stage.length) for _ in range(self._reader.count_in_lane(self._name, self._number, step))]
 
@@ -250,7 +268,7 @@ class _Follower:
                 place = lane.place(steps.start) if lane else place
                 lane = self._opened(stage, source, carried_over(self._name, place, form or source.form, source))
             form = source.form
-            for behind in range(steps.start, min(steps.stop, step)):
+            for behind in itertools.chain.from_iterable(self._reader.busy(steps.start, min(steps.stop, step))):
                 self._take(lane, stage, behind)
                 self._reader.on_progress(True)
         assert lane

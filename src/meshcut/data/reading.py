@@ -123,6 +123,36 @@ class Made:
         return Reached(both.sources, furthest([*both.called, *self.block.called]), is_unproven)
 
 
+class Interleaved:
+    """Makes a job's batches in turn for a caller, who gives other batches in between. Those take nothing from a feed.
+
+    It begins at the batch `first`.
+    """
+
+    def __init__(self, batch: object, cursor: Cursor, first: int) -> None:
+        self._reading, self._cursor, self._next = Reading(batch, cursor), cursor, first
+        self._latest: tuple[int, Reached] | None = None
+        """The latest batch that has been made, which counts once the run has gone past it."""
+
+    def note_given(self, number: int) -> None:
+        """Notes that the caller gives this batch, perhaps after the job's own was refused."""
+        if self._latest and self._latest[0] == number:
+            self._latest = None
+
+    @contextlib.contextmanager
+    def batch(self, number: int) -> Iterator[Made]:
+        """Does what `Reading.batch` does."""
+        if self._latest and self._latest[0] < number:
+            self._cursor, self._next = self._cursor.after([self._latest[1]]), self._latest[0] + 1
+        self._latest = None
+        if self._next < number:
+            self._cursor, self._next = self._cursor.idle_until(number), number
+            self._reading.go_on_from(self._cursor)
+        with self._reading.batch(number) as made:
+            yield made
+        self._latest = number, made.reached()
+
+
 class Readings:
     """The readings that a process keeps for others, such as a batch loader and a rechecker, whose job it serves."""
 

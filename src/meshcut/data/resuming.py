@@ -57,15 +57,11 @@ class Resumption:
         sources = {name: x if name in answers else replace(x, answer="") for name, x in cursor.sources.items()}
         return self._checked(replace(cursor, sources=sources))
 
-    def after_a_change(self, cursor: Cursor, answers: Mapping[str, str], skips: bool = False) -> Cursor:
-        """Returns the cursor for a job that may have other weights, sizes and sources, from the commit on.
-
-        If a caller has given the last batches, a job that `skips` passes over its own, as a resume does.
-        """
-        since = cursor.last_read if skips else self._step
-        sources = {name: from_step(standing, since) for name, standing in self.renamed(cursor).sources.items()}
+    def after_a_change(self, cursor: Cursor, answers: Mapping[str, str]) -> Cursor:
+        """Returns the cursor for a job that may have other weights, sizes and sources, from the commit on."""
+        sources = {name: from_step(standing, self._step) for name, standing in self.renamed(cursor).sources.items()}
         sources = self._with_departed_aside(self._with_heir(sources, answers))
-        cursor = replace(cursor, since=since, sources=sources, called=(), replaced=(), offsets=())
+        cursor = replace(cursor, since=self._step, sources=sources, called=(), replaced=(), offsets=(), idle=())
         pending = self.pending(cursor, answers)
         self.require_unchanged(cursor, [name for name in self.next_sources if name not in answers], reads_lanes=True)
         sources = {name: x if name in answers else replace(x, answer="") for name, x in sources.items()}

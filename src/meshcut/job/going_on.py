@@ -102,8 +102,7 @@ class GoingOn:
             if (names := self._taken_apart(cursor)) and not self._answers.keys() >= set(names) and not is_as_before():
                 doubts = {name: replace(cursor.sources[name], fingerprint=IN_DOUBT) for name in names}
                 cursor = replace(cursor, sources=cursor.sources | doubts)
-            skips = cursor.last_read < self._step and not self._answers and is_as_before()
-            return self._reading(lambda: self._resumption.after_a_change(cursor, self._answers, skips))
+            return self._reading(lambda: self._resumption.after_a_change(cursor, self._answers))
         may_have_others = not cursor.called and bool(cursor.sources or (old and old.may_have_sources))
         if self._step and (self._held or cursor.called or may_have_others):
             coming = self._coming_calls(cursor)

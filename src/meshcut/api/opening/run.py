@@ -22,7 +22,7 @@ from meshcut.api.opening.jax_dialect import JaxDialect
 from meshcut.api.opening.weights import Group, groups_of, published
 from meshcut.api.training import Request
 from meshcut.backends.executable import Leaf
-from meshcut.data.reading import Reading
+from meshcut.data.reading import Interleaved
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.frontend.jax.retracing import with_checked_batches
 from meshcut.ir.keys import to_stored
@@ -109,6 +109,7 @@ class Run:
         self._is_exiting = False
         """Whether SIGTERM has interrupted a request, which then need not wait for machines that are gone."""
         self._checked_job = with_checked_batches(self._job)
+        self._reading = Interleaved(self._checked_job.batch, driven.prepared.cursors.now, driven.steps_done)
         atexit.register(self._close_after)
         stack.callback(atexit.unregister, self._close_after)
 
@@ -145,6 +146,7 @@ class Run:
             step = self.steps_done
             if batch is not _OWN_BATCH:
                 request = self._compiled(self._request_for(self._dialect.batch(batch, step)))
+                self._reading.note_given(step)
                 answer = self._ask(request)
             else:
                 request, answer = self._take_own_step(step)
@@ -270,10 +272,6 @@ class Run:
     @functools.cached_property
     def _identity(self) -> Parts:
         return hashing.identify(self._checked_job, ())
-
-    @functools.cached_property
-    def _reading(self) -> Reading:
-        return Reading(self._checked_job.batch, self._driven.prepared.cursors.now)
 
     def _take_own_step(self, step: int) -> tuple[caller.Step, Answer]:
         """Makes the job's own batch on this thread, whose settings and locks it may need, and takes its step."""

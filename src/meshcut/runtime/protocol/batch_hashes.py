@@ -151,9 +151,11 @@ class BatchHistory:
             return Dispute(step, f"on {_list([*map(name_of, by_agent)], 'or')}, {change}. {ADVICE}")
         self._identity = self._identity or {key: value for key, value in totals.items() if key[0] in IDENTITY}
         chain, cursors = self._chains.get(step - 1, (Chain(step, step - 1), self._commands))
-        is_given = any(hashes.is_given for hashes in by_agent.values())
-        chain = chain.then_given() if is_given else chain.then(hash_of_batch(totals))
-        cursors = cursors.after(step, (hashes.reached for hashes in by_agent.values()))
+        if any(hashes.is_given for hashes in by_agent.values()):
+            chain, cursors = chain.then_given(), cursors.after_given(step)
+        else:
+            reports = (hashes.reached for hashes in by_agent.values())
+            chain, cursors = chain.then(hash_of_batch(totals)), cursors.after(step, reports)
         self._chains[step] = chain, Cursors.beginning(step, cursors.now) if chain.is_empty else cursors
         steps, new = self._steps.get(step - 1, self._commands_steps), next(iter(by_agent.values())).steps
         is_added = not new.items() <= steps.items() and len(steps.keys() | new.keys()) <= MOST_SHAPES_RECORDED
