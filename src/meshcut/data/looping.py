@@ -39,6 +39,8 @@ NICENESS = 5
 CALLED = "the Stream"
 """The name of one that a function calls."""
 _MOST_PROVERS = 3
+_SMALL_BYTES = 512
+"""Clearing zlib's usual tables would take longer than packing so little."""
 _unproven: "weakref.WeakSet[Looping]" = weakref.WeakSet()
 os.register_at_fork(after_in_child=_unproven.clear)
 
@@ -143,7 +145,9 @@ class Looping:
         if not (self._mark or (self.at.passes and not self.at.read)):
             return b""
         saved = _Saved(self._mark, self.at.earlier, self.at.length, self._anchor, self._track.since)
-        return zlib.compress(msgspec.msgpack.encode(saved), 1)
+        encoded = msgspec.msgpack.encode(saved)
+        packer = zlib.compressobj(1, wbits=9, memLevel=1) if len(encoded) < _SMALL_BYTES else zlib.compressobj(1)
+        return packer.compress(encoded) + packer.flush()
 
     def next(self) -> Given:
         """Returns the next record, or `END`, after which the next pass begins."""

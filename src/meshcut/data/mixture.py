@@ -48,6 +48,8 @@ class Stage:
     def slots(self, step: int) -> dict[str, np.ndarray]:
         """Returns the rows that each source fills in a batch. They are spread out, so each lane gets its share."""
         size, phase = self.batch_size or 1, step * _GOLDEN % _ONE
+        if len(self.weights) == 1:
+            return dict.fromkeys(self.weights, np.arange(size))
         order = np.roll(self._spread, step * _SILVER % _ONE * size // _ONE)
         rows = np.empty_like(order)
         rows[order] = np.arange(size)

@@ -190,6 +190,8 @@ class Reader:
         """Returns how many rows a batch takes from a lane."""
         stage = self.stage_of(step)
         width, slots = (stage.batch_size or 1) // stage.sources[name].lanes, self.slots(step).get(name, ())
+        if stage.sources[name].lanes == 1:
+            return len(slots)
         first, stop = np.searchsorted(slots, [lane * width, (lane + 1) * width])
         return int(stop - first)
 
@@ -323,23 +325,24 @@ class Draw:
 
     def load(self, rows: Sequence[int]) -> list[Any]:
         """Returns the records of some rows."""
-        found: dict[int, Any] = {}
-        for name in dict.fromkeys(self._names[list(rows)]):
-            source, own = self.stage.sources[name], [row for row in rows if self._names[row] == name]
+        found, names = dict[int, Any](), self._names.tolist()
+        for name in dict.fromkeys(names[row] for row in rows):
+            source, own = self.stage.sources[name], [row for row in rows if names[row] == name]
             if isinstance(source, Indexed):
                 positions = [self._positions[name] + int(x) for x in np.searchsorted(self._slots[name], own)]
                 found |= zip(own, source.records(positions, self._seed_of(name)), strict=True)
             else:
-                found |= {row: self._from_lane(name, row) for row in own}
+                for row in own:
+                    if row not in self._of_lanes:
+                        self._read_lane(name, row)
+                    record = self._of_lanes[row]  # The lane keeps it, and a collator may change it.
+                    found[row] = detached(record) if self.stage.batch_size else record
         return [found[row] for row in rows]
 
-    def _from_lane(self, name: str, row: int) -> Any:
-        if row not in self._of_lanes:
-            width, slots = len(self._names) // self.stage.sources[name].lanes, self._slots[name]
-            records, self._places[name][row // width] = self._reader.lane(name, row // width).read(self.step)
-            self._of_lanes |= zip(slots[slots // width == row // width].tolist(), records, strict=True)
-        record = self._of_lanes[row]
-        return detached(record) if self.stage.batch_size else record  # The lane keeps it, and a collator may change it.
+    def _read_lane(self, name: str, row: int) -> None:
+        width, slots = len(self._names) // self.stage.sources[name].lanes, self._slots[name]
+        records, self._places[name][row // width] = self._reader.lane(name, row // width).read(self.step)
+        self._of_lanes |= zip(slots[slots // width == row // width].tolist(), records, strict=True)
 
     def reached(self, fingerprint: Callable[[Source], int]) -> dict[str, Standing]:
         """Returns the places after the batch: those of indexed sources, and of the lanes that have been read."""

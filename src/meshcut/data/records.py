@@ -19,6 +19,7 @@ from meshcut.data.rows import Rows
 from meshcut.ir.keys import to_stored
 
 _NUMBERS = (int, float, np.number, np.bool_)
+_OF_NUMPY = (np.ndarray, np.generic)
 _OBJECT_BYTES, _UNKNOWN_BYTES = 128, 1 << 20
 
 
@@ -31,8 +32,10 @@ def detached(record: Any) -> Any:
     """Returns a copy of a record that shares no memory with it, since a dataset may reuse that for its next one."""
     if type(record) is dict:
         return {key: detached(value) for key, value in record.items()}
-    if isinstance(record, np.ndarray) or is_list_of_numbers(record):
-        return _copy_of_leaf(record)
+    if is_list_of_numbers(record):
+        return record.copy()
+    if isinstance(record, np.ndarray):
+        return np.array(record)
     if isinstance(record, (*_NUMBERS, str, bytes)):
         return record
     if type(record) in (tuple, list):
@@ -56,6 +59,8 @@ def _is_tensor(leaf: Any) -> bool:
 
 def bytes_in(record: Any) -> int:
     """Returns about how much memory a record takes. An object that cannot tell counts as a large one."""
+    if type(record) is dict:
+        return _OBJECT_BYTES + sum(map(bytes_in, record.values()))
     if hasattr(record, "nbytes"):
         return int(record.nbytes) + _OBJECT_BYTES
     if is_list_of_numbers(record):
@@ -82,13 +87,15 @@ def is_hashed_whole(record: Any) -> bool:
 
 def _add(hasher: xxhash.xxh3_64, value: Any) -> bool:
     """Returns whether all of the value has been added."""
-    if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject and value.dtype.kind != "U":
+    if type(value) is dict:
+        return _add_all(hasher, map(value.__getitem__, sorted(value, key=str)))
+    if is_list_of_numbers(value):
+        hasher.update(_encoded(value))
+    elif isinstance(value, _OF_NUMPY) and not value.dtype.hasobject and value.dtype.kind != "U":
         hasher.update(repr(value.shape).encode())
         hasher.update(value.tobytes())
     elif isinstance(value, int | float):
         hasher.update(f"{value!r},".encode())
-    elif is_list_of_numbers(value):
-        hasher.update(_encoded(value))
     elif isinstance(value, bytes):
         hasher.update(b"%d:%b" % (len(value), value))
     elif isinstance(value, str | os.PathLike):
@@ -111,7 +118,10 @@ def _add(hasher: xxhash.xxh3_64, value: Any) -> bool:
 
 
 def _add_all(hasher: xxhash.xxh3_64, values: Iterable[Any]) -> bool:
-    return sum(not _add(hasher, value) for value in values) == 0
+    is_whole = True
+    for value in values:
+        is_whole &= _add(hasher, value)
+    return is_whole
 
 
 def _encoded(numbers: list[Any]) -> bytes:
@@ -154,15 +164,23 @@ def has_rows(leaf: Any, count: int) -> bool:
 
 def digests_of_rows(batch: Any, digest: int) -> list[int]:
     """Returns a running hash after each row of a batch. It does not depend on where batches begin and end."""
-    count = count_rows(batch)
-    columns = [_as_numpy(leaf) for leaf in arrays_in(batch) if has_rows(leaf, count)]
+    count = count_rows(arrays := arrays_in(batch))
+    columns = [_as_numpy(leaf) for leaf in arrays if has_rows(leaf, count)]
     if not columns:
         return [hash_record(batch, digest)]
-    digests = []
-    for row in range(count):
-        digest = hash_record([column[row] for column in columns], digest)
-        digests.append(digest)
-    return digests
+    is_plain = all(type(x) is np.ndarray and x.dtype.kind in "biufc" and x.dtype.isnative for x in columns)
+    if is_plain and max(columns[0].ndim, columns[-1].ndim) > 1:  # Otherwise a row is hashed as a list of numbers.
+        return [digest := xxhash.xxh3_64_intdigest(row, digest) for row in _as_hashed(columns, count)]
+    return [digest := hash_record([column[row] for column in columns], digest) for row in range(count)]
+
+
+def _as_hashed(columns: list[np.ndarray], count: int) -> np.ndarray:
+    """Returns the bytes that `_add` would take in for each row."""
+    parts = []
+    for column in columns:
+        parts.append(np.frombuffer(repr(column.shape[1:]).encode() * count, np.uint8).reshape(count, -1))
+        parts.append(np.ascontiguousarray(column).reshape(count, column.size // count).view(np.uint8))
+    return np.concatenate(parts, axis=1)
 
 
 def joined(first: Any, skipped: int, second: Any) -> Any:

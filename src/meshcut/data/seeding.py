@@ -105,7 +105,7 @@ def _set_states(states: dict[str, Any]) -> None:
     version, numbers, gaussian = states["python"]
     random.setstate((version, tuple(numbers), gaussian))
     kind, key, position, has_gaussian, gaussian = states["numpy"]
-    np.random.set_state((kind, np.frombuffer(key, np.uint32), position, has_gaussian, gaussian))
+    np.random.set_state((kind, np.frombuffer(key, np.uint32).tolist(), position, has_gaussian, gaussian))
     if "torch" in states:
         torch = sys.modules["torch"]
         torch.default_generator.set_state(torch.frombuffer(bytearray(states["torch"]), dtype=torch.uint8))

@@ -29,6 +29,8 @@ from meshcut.data.seeding import generators_restored, mixed, seed_apart
 
 _ITERATORS: tuple[Any, ...] = (dataloader._SingleProcessDataLoaderIter, dataloader._MultiProcessingDataLoaderIter)
 _FETCHERS: tuple[Any, ...] = (torch_fetch._MapDatasetFetcher, torch_fetch._IterableDatasetFetcher)
+_DRAW_AT_ONCE = (torch_data.SequentialSampler, torch_data.RandomSampler, torch_data.DistributedSampler)
+"""These samplers are done with the global generators once they have given an index."""
 
 _Saved = tuple[bytes, int]
 """A worker's state, and how many batches it has fetched since."""
@@ -64,6 +66,8 @@ class Skipper:
     """
 
     def __init__(self, loader: Any, start: Spot = Spot(), seed: int | None = None) -> None:
+        is_plain = type(loader) is torch_data.DataLoader and type(loader.batch_sampler) is torch_data.BatchSampler
+        self._draws_between = not (is_plain and type(loader.batch_sampler.sampler) in _DRAW_AT_ONCE)
         loader = getattr(loader, "base_dataloader", loader)  # Accelerate's has the real one inside.
         self._dataset, self._start, self._seed = loader.dataset, Spot(*start), seed
         self._is_indexed = not isinstance(self._dataset, torch_data.IterableDataset)
@@ -164,7 +168,8 @@ class Skipper:
                 for _ in range(task.saved[1]):
                     fetch(fetcher, task.indices)
             # Without workers, the sampler draws from the same generators.
-            with contextlib.nullcontext() if worker or task.seed is None else generators_restored():
+            is_shared = self._draws_between and not worker and task.seed is not None
+            with generators_restored() if is_shared else contextlib.nullcontext():
                 if task.seed is not None:
                     seed_apart(task.seed)
                 batch = fetch(fetcher, task.indices)

@@ -111,7 +111,9 @@ def _with_tables(record: Any) -> Any:
 
 
 def _with_arrays(record: Any) -> Any:
-    if isinstance(record, Mapping):
+    if is_list_of_numbers(record):
+        return np.asarray(record)
+    if isinstance(record, dict | Mapping):
         return {key: _with_arrays(value) for key, value in record.items()}
     if type(record) is tuple:
         return tuple(map(_with_arrays, record))

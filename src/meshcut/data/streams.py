@@ -135,12 +135,12 @@ class Stream(Streamed):
 
     @property
     def form(self) -> Form:
-        own = super().form
-        return replace(own, shuffle=hash_record([own.shuffle, self._shuffles])) if self._shuffles else own
+        return self._form
 
     @functools.cached_property
-    def _shuffles(self) -> list[Any]:
-        return known_shuffles(self._data)
+    def _form(self) -> Form:
+        own, shuffles = super().form, known_shuffles(self._data)
+        return replace(own, shuffle=hash_record([own.shuffle, shuffles])) if shuffles else own
 
     def hash_corpus(self) -> int:
         """Returns a hash of the records behind the stream, as far as they can be reached without iterating."""
