@@ -5,14 +5,19 @@ import itertools
 import math
 import multiprocessing
 import random
+import select
+import shutil
+import tempfile
 import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from meshcut.data import Feed, Stream, looping
+from meshcut.data import Feed, Stream, looping, unsharing
 from meshcut.data.for_jax import as_batch_function
 from meshcut.data.reading import Reading
+from meshcut.data.records import digests_of_rows, hash_record
 from meshcut.data.schedules import as_feed
 from meshcut.errors import DataFault
 from tests.support.feeds import Counted, Run, assert_equal, only_skip
@@ -335,11 +340,16 @@ def test_a_subclass_whose_epoch_is_not_its_samplers_is_replayed(monkeypatch):
         as_batch_function(KeepsItsIterator(num_workers=1))
 
 
-OVER_THE_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="So much memory is not copied.")
+@pytest.fixture
+def first_forks():
+    """Forgets that forks have needed large copies."""
+    before = unsharing.most_copied_bytes()
+    yield
+    unsharing._most_copied[0] = before
 
 
-@pytest.mark.parametrize("mebibytes", [2, pytest.param(65, marks=OVER_THE_LIMIT)])
-def test_forks_share_no_memory(mebibytes):
+@pytest.mark.parametrize("mebibytes", [2, 65])
+def test_forks_share_no_memory(mebibytes, first_forks):
     order = torch.zeros(mebibytes << 20, dtype=torch.int8).share_memory_()
 
     def numbers(*_):
@@ -347,3 +357,68 @@ def test_forks_share_no_memory(mebibytes):
         return itertools.count()
 
     assert Stream(numbers).first() == 0 and order[0] == 0
+
+
+class LateOrder(data.Dataset):
+    """From its second epoch on, it writes to the end of a large block. It only reads a larger one."""
+
+    def __init__(self, writer):
+        self.writer, self.epoch = writer, multiprocessing.Value("i", 0)
+        self.order, self.examples = (torch.zeros(size << 20, dtype=torch.int8).share_memory_() for size in (65, 70))
+
+    def __len__(self):
+        return 8
+
+    def set_epoch(self, epoch):
+        self.epoch.value = epoch
+        if epoch and self.writer == "set_epoch":
+            self.order[-1] += 1
+        if epoch and self.writer == "kernel":
+            with open(__file__, "rb", buffering=0) as file:
+                file.readinto(self.order.numpy()[-1:])
+
+    def __getitem__(self, index):
+        if self.epoch.value and self.writer == "worker":
+            self.order[-1] += 1
+        return index + 100 * int(self.order[-1] + self.examples[0])
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("writer", ["set_epoch", "worker", "kernel"])
+def test_a_fork_copies_only_the_large_block_that_it_writes_to(writer, first_forks, capfd):
+    def make(dataset):
+        return data.DataLoader(dataset, 4, num_workers=1, persistent_workers=True)
+
+    own, dataset, wanted = make(LateOrder(writer)), LateOrder(writer), []
+    for epoch in range(3):
+        own.dataset.set_epoch(epoch)
+        wanted += [number for batch in own for number in batch.tolist()]
+    assert Run().train(lambda: as_batch_function(make(dataset)), 6).rows() == wanted
+    assert dataset.order[-1] == 0 and unsharing.most_copied_bytes() < 70 << 20
+    assert not capfd.readouterr().err
+
+
+def test_killed_workers_leave_no_files(monkeypatch, request):
+    folder = Path(tempfile.mkdtemp())  # A socket's path has to be short.
+    request.addfinalizer(lambda: shutil.rmtree(folder, ignore_errors=True))
+    monkeypatch.setattr(tempfile, "tempdir", str(folder))
+    monkeypatch.delitem(multiprocessing.current_process()._config, "tempdir", raising=False)
+    assert Run().train(lambda: as_batch_function(data.DataLoader(range(8), 8, num_workers=1)), 1).rows() == [*range(8)]
+    assert not list(folder.glob("pymp*"))
+
+
+def test_a_record_does_not_wait_behind_a_stuck_one():
+    def numbers(*_):
+        yield from range(8)
+        select.select([], [], [])
+
+    assert Run().train(lambda: Feed(Stream(numbers), batch_size=4), 2).rows() == [*range(8)]
+
+
+@pytest.mark.parametrize("shapes", [[(3,), ()], [(), (2, 0), (2, 2)], [(), (3,), ()], [()]])
+@pytest.mark.parametrize("dtype", ["?", "<i8", ">f4", "c8", "S3"])
+def test_rows_have_the_hashes_that_commits_hold(shapes, dtype):
+    batch, wanted = [np.random.default_rng(0).integers(3, size=(*x, 5)).astype(dtype).T for x in shapes], [7]
+    for row in range(5):
+        wanted.append(hash_record([column[row] for column in batch], wanted[-1]))
+    assert digests_of_rows(batch, 7) == wanted[1:]

@@ -14,7 +14,7 @@ resuming.py           decides where each source goes on, and calls.py what a pla
 old_places.py         defines what formats 2 and 3 stored, and converting.py makes a cursor of that
 adapters.py           chooses the source for a library's data, and for_jax.py gives a JAX job its batches
 items.py              defines the loop of a stream, which runs.py runs and looping.py skips in and proves
-forks.py              runs a generator in a fork, with unsharing.py, and crossing.py pickles its items
+forks.py              runs a generator in a fork, with unsharing.py. crossing.py pickles its items for outbox.py
 loops.py              defines a source of a library's own batches, and one_pass.py reads one for an evaluation
 loader_loop.py        is a DataLoader's loop, with skipping.py and collating.py, and loader_passes.py its first pass
 map_style.py          seeds the examples of a dataset, with seeding.py and kept_generators.py

@@ -13,7 +13,29 @@ _LEAST_APART_BYTES = 1 << 16
 """A larger array is sent from its own memory."""
 
 
-class _Pickler(pickle.Pickler):
+class Pickler(pickle.Pickler):
+    """Pickles one thing after another, each by itself."""
+
+    def __init__(self) -> None:
+        self._stream, self._buffers = stream, buffers = io.BytesIO(), list[memoryview]()
+
+        def is_inside(buffer: pickle.PickleBuffer) -> bool:
+            if is_large := buffer.raw().nbytes >= _LEAST_APART_BYTES:
+                buffers.append(buffer.raw())
+            return not is_large
+
+        super().__init__(stream, 5, buffer_callback=is_inside)
+
+    def dumps(self, thing: Any) -> tuple[bytes, list[memoryview]]:
+        """Returns a pickle, and the large buffers that it leaves out."""
+        try:
+            self.dump(thing)
+            return self._stream.getvalue(), self._buffers.copy()
+        finally:
+            self.memo = {}  # `clear_memo` would keep the table, and take as long as the largest thing has needed.
+            self._buffers.clear()
+            self._stream.truncate(self._stream.seek(0))
+
     def reducer_override(self, thing: Any) -> Any:
         if isinstance(thing, type):
             return NotImplemented if _has_a_name(thing) else (_class_at, (id(thing), thing.__qualname__))
@@ -25,19 +47,6 @@ class _Pickler(pickle.Pickler):
                     return torch.Tensor.view, (thing.view(torch.int16), torch.bfloat16)
                 return torch.from_numpy, (thing.numpy(),)
         return NotImplemented
-
-
-def dumps(thing: Any) -> tuple[bytes, list[memoryview]]:
-    """Returns a pickle, and the large buffers that it leaves out."""
-    stream, buffers = io.BytesIO(), list[memoryview]()
-
-    def is_inside(buffer: pickle.PickleBuffer) -> bool:
-        if is_large := buffer.raw().nbytes >= _LEAST_APART_BYTES:
-            buffers.append(buffer.raw())
-        return not is_large
-
-    _Pickler(stream, 5, buffer_callback=is_inside).dump(thing)
-    return stream.getvalue(), buffers
 
 
 def loads(pickled: bytes | bytearray, buffers: Any = ()) -> Any:
@@ -74,7 +83,7 @@ def packed_error(error: BaseException, frames: traceback.StackSummary) -> Packed
     choices = []
     for each in (error, OSError(text) if isinstance(error, OSError) else RuntimeError(text)):
         with contextlib.suppress(Exception):
-            pickled, buffers = dumps(each)
+            pickled, buffers = Pickler().dumps(each)
             if each is not error or str(loads(pickled, buffers)) == str(error):
                 choices.append((pickled, [*map(bytes, buffers)]))
     return choices, [(x.filename, x.lineno, x.name, x.line) for x in [*frames, *frames_in_forks(error)]]

@@ -3,8 +3,8 @@
     reached = ...                      # each batch loader reports the places that its rows have come to
     cursor = cursor.after(reached)     # the leader merges the reports of a step
 
-A place names the batch at which it holds. So one that nobody has reported on is still true, and a reader catches up from
-there. On its way it takes nothing for the steps to which a caller has given a batch.
+A place names the batch at which it holds. So one that nobody has reported on is still true, and a reader catches up
+from there. On its way it takes nothing for the steps to which a caller has given a batch.
 """
 
 import zlib

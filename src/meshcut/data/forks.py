@@ -25,6 +25,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from meshcut.data import crossing, unsharing
+from meshcut.data.outbox import HEAD, Frame, Outbox
 from meshcut.errors import MeshcutError
 
 POLL_S = 0.25
@@ -33,10 +34,11 @@ _GRACE_S = 10.0
 _STUCK_S = 2.0
 """A fork whose threads have only waited for each other for so long lacks one of this process's."""
 _SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGCHLD}
-_HEAD, _READ_BYTES = struct.Struct("II"), 1 << 18
+_READ_BYTES = 1 << 18
+_LOOK_EVERY_MS = 50
 _FUTEX_WAITS = (0x80, 0x89, 0x189)
 """The operations with which a thread waits for another of its own process."""
-_MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
+_MOST_AT_ONCE, _ENOUGH_S = 256, 0.005
 _ITEM, _ERROR, _STOP = range(3)
 _ends: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
 """This process's ends of its forks' sockets."""
@@ -72,7 +74,7 @@ class Fork:
     def __init__(self, items: Callable[[], Generator[Any, None, None]], idle_s: float | None = None) -> None:
         self._socket, other = socket.socketpair()
         self._socket.settimeout(None)
-        self._buffer, self._stuck = bytearray(), 0
+        self._buffer, self._stuck, self._most_copied_bytes = bytearray(), 0, unsharing.most_copied_bytes()
         # The fork finds its parent's connections closed. Most clients then make another, and any other writes to this.
         self._trap, trapping = socket.socketpair()
         self._trap.setblocking(False)
@@ -85,7 +87,7 @@ class Fork:
                 warnings.filterwarnings("ignore", r".*fork\(\)")  # JAX warns of every fork.
                 self.pid = os.fork()
                 if not self.pid:
-                    _serve(other, trapping, items, idle_s, parent)
+                    _serve(other, trapping, items, idle_s, parent, self._most_copied_bytes)
             weakref.finalize(self, _dismiss, self._socket, self.pid, parent)
             weakref.finalize(self, self._trap.close)
             with contextlib.suppress(OSError):
@@ -94,6 +96,11 @@ class Fork:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         self._parent, self._poll = parent, select.poll()
         self._poll.register(self._socket, select.POLLIN)
+
+    @property
+    def has_lacked_a_copy(self) -> bool:
+        """Whether it may have died of a write to shared memory, of which the next fork will have a copy."""
+        return self._most_copied_bytes < unsharing.most_copied_bytes()
 
     def set_niceness(self, more: int) -> None:
         """Gives the fork and its workers a priority below this process's, as far as the system allows."""
@@ -117,7 +124,7 @@ class Fork:
 
     def take(self) -> Any:
         """Returns the next item, or raises what the generator has raised."""
-        size, count = _HEAD.unpack(self._read(_HEAD.size))
+        size, count = HEAD.unpack(self._read(HEAD.size))
         sizes = struct.unpack(f"{count}Q", self._read(8 * count)) if count else ()
         pickled, buffers = self._read(size), [*map(self._read, sizes)]
         try:
@@ -130,7 +137,7 @@ class Fork:
 
     def _read(self, size: int) -> bytearray:
         while len(self._buffer) < size <= _READ_BYTES:
-            self._buffer += self._receive(lambda: self._socket.recv(_READ_BYTES))
+            self._buffer += self._receive(functools.partial(self._socket.recv, _READ_BYTES))
         found = self._buffer[:size]
         del self._buffer[:size]
         if len(found) == size:
@@ -213,58 +220,60 @@ def _serve(
     items: Callable[[], Generator[Any, None, None]],
     idle_s: float | None,
     parent: int,
+    most_copied_bytes: int,
 ) -> NoReturn:
-    def send(parts: list[Any]) -> None:
+    def send(parts: Frame, may_wait: bool = False) -> None:
         try:
-            for part in parts:
-                sending.sendall(part, socket.MSG_NOSIGNAL)
+            outbox.put(parts, may_wait)
         except OSError:
             _end_group()
 
     try:
+        outbox = Outbox(sending)
         os.setpgid(0, 0)
-        _thread.start_new_thread(_end_with, (parent, sending.fileno()))
+        _thread.start_new_thread(_end_with, (parent, sending.fileno(), outbox))
         sending.settimeout(idle_s)
         unsharing.divert_sockets(trap.fileno(), sending.fileno())
-        _leave_parent()
+        _leave_parent(most_copied_bytes)
         own, around = items(), _guard.get()
+        while around:
+            send(around(functools.partial(_some_frames, outbox, own)))
         while True:
-            send(_frame(_ITEM, next(own)) if not around else around(functools.partial(_some_frames, own)))
+            send(_frame(outbox, _ITEM, next(own)), may_wait=True)
     except StopIteration:
-        send(_frame(_STOP, None))
+        send(_frame(outbox, _STOP, None))
     except BaseException as error:
-        send(_frame(_ERROR, _packed(error)))
+        send(_frame(outbox, _ERROR, _packed(error)))
     finally:
         _end_group()
 
 
-def _frame(kind: int, content: Any) -> list[Any]:
+def _frame(outbox: Outbox, kind: int, content: Any) -> Frame:
     try:
-        pickled, buffers = crossing.dumps((kind, content))
+        return outbox.frame((kind, content))
     except Exception:
         raise NeedsThisProcess from None
-    sizes = struct.pack(f"{len(buffers)}Q", *(each.nbytes for each in buffers))
-    return [_HEAD.pack(len(pickled), len(buffers)) + sizes + pickled, *buffers]
 
 
-def _some_frames(items: Iterator[Any]) -> list[Any]:
+def _some_frames(outbox: Outbox, items: Iterator[Any]) -> Frame:
     """Takes quick items many at a time. One whose buffers may yet change is the last."""
-    parts, began = _frame(_ITEM, next(items)), time.monotonic()
+    parts, began = _frame(outbox, _ITEM, next(items)), time.monotonic()
     while isinstance(parts[-1], bytes) and len(parts) < _MOST_AT_ONCE and time.monotonic() - began < _ENOUGH_S:
         try:
-            parts += _frame(_ITEM, next(items))
+            parts += _frame(outbox, _ITEM, next(items))
         except StopIteration:
             break
         except Exception as error:
-            return parts + _frame(_ERROR, _packed(error))
+            return parts + _frame(outbox, _ERROR, _packed(error))
     return parts
 
 
 def _packed(error: BaseException) -> crossing.PackedError:
+    unsharing.end_if_refused_a_write(error)
     return crossing.packed_error(error, traceback.extract_tb(error.__traceback__))
 
 
-def _leave_parent() -> None:
+def _leave_parent(most_copied_bytes: int) -> None:
     gc.freeze()  # The parent's garbage may include iterators whose threads this process lacks.
     signal.set_wakeup_fd(-1)
     for each in _SIGNALS:  # Only the parent decides what a stop means.
@@ -276,14 +285,16 @@ def _leave_parent() -> None:
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(1)  # OpenMP's threads are gone.
     unsharing.reopen_files()
-    unsharing.copy_shared_memory()
+    unsharing.copy_shared_memory(most_copied_bytes)
+    unsharing.leave_no_listeners_files()
 
 
-def _end_with(parent: int, descriptor: int) -> None:
+def _end_with(parent: int, descriptor: int, outbox: Outbox) -> None:
     waiting = select.poll()
     waiting.register(descriptor, select.POLLHUP)
-    while not waiting.poll(1000) and os.getppid() == parent:
-        pass
+    with contextlib.suppress(OSError):
+        while not waiting.poll(_LOOK_EVERY_MS) and os.getppid() == parent:
+            outbox.send_late_ones()
     while os.getppid() == parent:
         time.sleep(0.02)
     os.killpg(0, signal.SIGKILL)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Generator
 from typing import Any
 
-from meshcut.data.forks import POLL_S, Fork
+from meshcut.data.forks import POLL_S, Died, Fork
 from meshcut.data.items import END, Aim, Given, Position
 from meshcut.data.kept_generators import Drawn, global_generators
 from meshcut.data.placing import making, own_block
@@ -18,6 +18,7 @@ _MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
 _MOST_TOLD = 100
 _IDLE_S = 60.0
 """A fork that was wanted only for the shapes of some batches ends after so long without a request."""
+_NO_MORE = "The data has no further batch."
 
 Giving = Callable[[Aim], Generator[Given, None, None]]
 
@@ -31,10 +32,13 @@ class Run:
     def __init__(self, giving: Giving, aim: Position, is_forked: bool, here: list[Any] | None = None) -> None:
         self.aim, self._told, self._waiting = Aim(aim), 0, collections.deque[Given | Exception]()
         self.fork: Fork | None = None
+        self._latest: Position | None = None
+        """That after the last item which has come from a fork."""
         if is_forked:
             block = own_block()
             items = functools.partial(_in_a_fork, giving, self.aim)
-            self.fork = Fork(items, _IDLE_S if block and block.number is None else None)
+            self._forked = functools.partial(Fork, items, _IDLE_S if block and block.number is None else None)
+            self.fork = self._forked()
         else:
             self._items, self._at_once = giving(self.aim), 1
             self._drawn = Drawn([] if here is None else [*global_generators(), *here])
@@ -42,17 +46,25 @@ class Run:
 
     def is_ready(self, patience_s: float = 0.0) -> bool:
         """Waits for the next item."""
-        return bool(self._waiting) or not self.fork or self.fork.is_ready(patience_s)
+        if self._waiting or not self.fork:
+            return True
+        try:
+            while not self._waiting and self.fork.is_ready(patience_s):
+                self._take_from(self.fork)
+        except Died:
+            if not self.fork.has_lacked_a_copy:
+                raise
+            if self._latest and not self.aim.is_beyond(self._latest):
+                self.aim.move_to(self._latest)
+            self.fork = self._forked()
+        return bool(self._waiting)
 
     def peek(self, on_progress: Callable[[bool], None]) -> Given:
         """Returns the next item. `on_progress` hears of the records that are passed over on the way."""
-        while not self.is_ready(POLL_S):
+        while not (self._waiting or self.is_ready(POLL_S)):
             self.tell_progress(on_progress)
         if not self._waiting:
-            try:
-                self._waiting.extend([self.fork.take()] if self.fork else self._read_here())
-            except StopIteration:
-                raise DataFault("The data has no further batch.") from None
+            self._waiting.extend(self._read_here())
         if isinstance(first := self._waiting[0], Exception):
             raise first
         return first
@@ -67,6 +79,18 @@ class Run:
         told, self._told = self._told, self.aim.passed_over
         for _ in range(min(self._told - told, _MOST_TOLD)):
             on_progress(is_behind)
+
+    def _take_from(self, fork: Fork) -> None:
+        try:
+            record, digests, after, mark = fork.take()
+        except StopIteration:
+            raise DataFault(_NO_MORE) from None
+        at = Position(*after)
+        if not self._latest or self._latest.is_before(at):
+            self._latest = at
+            self._waiting.append(Given(record, digests, at, mark))
+        elif at[:2] == self._latest[:2] and not at.agrees_with(self._latest):  # A new fork has come to the old one's.
+            raise DataFault("The data gives other records when it is read again. Its files must stay the same.")
 
     def _read_here(self) -> list[Given | Exception]:
         """An error waits until the records before it have been given. So does the next pass."""
@@ -84,10 +108,12 @@ class Run:
         if self._states and time.monotonic() - began < _ENOUGH_S:
             self._at_once = min(2 * self._at_once, _MOST_AT_ONCE)
         if not found:
-            raise StopIteration
+            raise DataFault(_NO_MORE)
         return found
 
 
-def _in_a_fork(giving: Giving, aim: Aim) -> Generator[Given, None, None]:
+def _in_a_fork(giving: Giving, aim: Aim) -> Generator[tuple[Any, ...], None, None]:
+    """Plain tuples are pickled several times as fast."""
     with making(None):
-        yield from giving(aim)
+        for record, digests, after, mark in giving(aim):
+            yield record, digests, tuple(after), mark

@@ -2,18 +2,33 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
+import functools
 import mmap
 import os
 import re
+import signal
 import stat
+import sys
+import tempfile
+from collections.abc import Callable
+from ctypes import c_size_t, c_void_p
+from multiprocessing import connection
 from pathlib import Path
+from typing import Any
 
-_MOST_COPIED_BYTES = 1 << 26
-"""More shared memory than this holds examples, and not an epoch, an order or a lock."""
 _OF_LIBRARIES = re.compile(rb"^(\w+)-(\w+) rw-s .*/(?:pym-|torch_\d|sem\.|psm_)[^/\n]*$", re.MULTILINE)
 """The lines of /proc/self/maps for the shared values and locks of `multiprocessing`, and PyTorch's shared tensors."""
 _MAP_FIXED = 0x10
+_COPIED_AT_ONCE = 1 << 26
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_ssize_t
+_most_copied = memoryview(mmap.mmap(-1, 8)).cast("Q")
+"""It is shared with all forks."""
+_most_copied[0] = 1 << 24
+_closed_sizes: list[int] = []
+"""Those of the mappings that this fork may only read."""
 
 
 def reopen_files() -> None:
@@ -35,17 +50,74 @@ def divert_sockets(to: int, own: int) -> None:
                 os.dup2(to, number, inheritable=False)
 
 
-def copy_shared_memory() -> None:
-    """Replaces small shared mappings by copies, which this process shares only with its own workers.
+def most_copied_bytes() -> int:
+    """Returns the size of the largest shared mapping that a new fork is to copy."""
+    return _most_copied[0]
 
-    Datasets keep their epoch in such memory. And a worker that dies with a lock of its own spoils no later fork.
+
+def copy_shared_memory(most_bytes: int) -> None:
+    """Replaces shared mappings by copies, which this process shares only with its own workers.
+
+    Datasets keep their epoch or their order in such memory. And a worker that dies with a lock of its own spoils no
+    later fork. A mapping of over `most_bytes` is likely to hold examples, so it is only closed to writes. A write ends
+    the fork, and has later ones copy more.
     """
-    map_memory = ctypes.CDLL(None).mmap
-    map_memory.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
     access, kind = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _MAP_FIXED
     for first, stop in _OF_LIBRARIES.findall(Path("/proc/self/maps").read_bytes()):
         address, size = int(first, 16), int(stop, 16) - int(first, 16)
-        if size <= _MOST_COPIED_BYTES:
-            content = ctypes.string_at(address, size)
-            map_memory(address, size, access, kind, -1, 0)
-            ctypes.memmove(address, content, size)
+        if size > most_bytes:
+            _checked(_libc.mprotect(c_void_p(address), c_size_t(size), mmap.PROT_READ))
+            _closed_sizes.append(size)
+            continue
+        for offset in range(0, size, _COPIED_AT_ONCE):
+            part, length = c_void_p(address + offset), min(size - offset, _COPIED_AT_ONCE)
+            content = ctypes.string_at(part, length)
+            _checked(_libc.mmap(part, c_size_t(length), access, kind, -1, ctypes.c_long(0)))
+            ctypes.memmove(part, content, length)
+    if _closed_sizes:
+        _catch_writes()
+        if handling := sys.modules.get("torch.utils.data._utils.signal_handling"):  # Its workers would print a crash.
+            set_handlers = handling._set_worker_signal_handlers
+            vars(handling)["_set_worker_signal_handlers"] = functools.partial(_catch_writes, set_handlers)
+
+
+def end_if_refused_a_write(error: BaseException) -> None:
+    """Ends the fork, if an error shows that the kernel was to write to memory which has not been copied."""
+    if _closed_sizes and os.strerror(errno.EFAULT) in str(error):
+        _end_for_a_copy(signal.SIGSEGV)
+
+
+def _checked(result: int) -> None:
+    if result == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def _catch_writes(first: Callable[[], object] = bool) -> None:
+    first()
+    _libc.signal(signal.SIGSEGV, _HANDLER)  # A handler of Python's would never get to run.
+
+
+def _end_for_a_copy(_: int) -> None:
+    _most_copied[0] = max(_most_copied[0], min(_closed_sizes))
+    os.killpg(0, signal.SIGKILL)
+
+
+_HANDLER = ctypes.CFUNCTYPE(None, ctypes.c_int)(_end_for_a_copy)
+
+
+def leave_no_listeners_files() -> None:
+    """Has workers hand over their tensors through sockets that have no name, since a killed worker removes none."""
+
+    class Nameless(connection.Listener):
+        _listener: Any
+
+        def __init__(self, *arguments: Any, **options: Any) -> None:
+            if arguments or options.keys() - {"authkey", "backlog"}:
+                super().__init__(*arguments, **options)
+                return
+            with tempfile.TemporaryDirectory() as folder:
+                super().__init__(path := f"{folder}/socket", **options)
+                self._listener._address = f"{os.path.realpath('/proc/self')}/fd/{os.open(path, os.O_PATH)}"
+                self._listener._unlink.cancel()
+
+    vars(connection)["Listener"] = Nameless
