@@ -184,6 +184,21 @@ def test_so_they_may_if_the_stream_counts_them_itself(growth):
     assert Run().train(lambda: Feed(Stream(Curriculum()), batch_size=1), len(wanted)).rows() == wanted
 
 
+def test_a_file_that_both_readings_miss_is_noticed_before_the_run_ends(tmp_path):
+    def numbers(*_):
+        yield from range(10 + 6 * (tmp_path / "second").exists())
+
+    def take(number):
+        with run.batch(number, settles=number == 7):
+            return np.asarray(feed(number)).tolist()
+
+    run = reading.Reading(feed := Feed(Stream(numbers), batch_size=2), Cursor())
+    assert [*map(take, range(6))][-1] == [0, 1]
+    (tmp_path / "second").touch()
+    with pytest.raises(DataFault, match="ended after 10 records at step 6, and now goes on"):
+        [*map(take, (6, 7))]
+
+
 def test_outside_a_fork_a_longer_second_reading_is_not_believed(monkeypatch):
     monkeypatch.setattr(Stream, "home", looping.Home.HERE)
     tries = itertools.count(6)

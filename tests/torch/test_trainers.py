@@ -27,6 +27,7 @@ from meshcut.data.reader import carried_over  # noqa: E402
 from meshcut.data.reading import feed_of  # noqa: E402
 from meshcut.job import named_leaves  # noqa: E402
 from meshcut.metrics.combining import Totals  # noqa: E402
+from tests.data import clients  # noqa: E402
 from tests.torch import drawn_trainers, trainers  # noqa: E402
 from tests.torch.drawn_exports import offline_in  # noqa: E402
 from tests.torch.eager_loop import initial_state, relative_error, translated  # noqa: E402
@@ -108,6 +109,30 @@ def assert_matches(job, trainer):
     wanted = trainer.evaluate()
     for metric, ours in results.items():
         assert ours == pytest.approx(wanted[f"eval_{metric}"], rel=1e-3, abs=1e-5), metric
+
+
+class Remote(torch.utils.data.Dataset):
+    """Asks a server for the number of each example, and counts its own requests."""
+
+    def __init__(self, rows, ask):
+        self.rows, self.ask, self.requests = rows, ask, 0
+
+    def __len__(self):
+        return len(self.rows)
+
+    def __getitem__(self, index):
+        self.requests += 1
+        return self.rows[self.ask(index)]
+
+
+@pytest.mark.parametrize("client", [clients.http_connection, clients.plain_socket, clients.thread_pool])
+def test_its_data_may_use_a_client_that_the_job_has_opened(client):
+    with client() as ask:
+        trainer = plain(max_steps=3)
+        trainer.train_dataset, trainer.eval_dataset = (
+            Remote(x, ask) for x in (trainer.train_dataset, trainer.eval_dataset)
+        )
+        assert_matches(meshcut.torch.from_trainer({"data": 1}, trainer), trainer)
 
 
 def test_a_function_makes_a_trainer_whose_weights_are_never_in_memory():

@@ -15,6 +15,7 @@ old_places.py         defines what formats 2 and 3 stored, and converting.py mak
 adapters.py           chooses the source for a library's data, and for_jax.py gives a JAX job its batches
 items.py              defines the loop of a stream, which runs.py runs and looping.py skips in and proves
 forks.py              runs a generator in a fork, with unsharing.py. crossing.py pickles its items for outbox.py
+lending.py            lets a fork use this process's connections, and variables.py keeps apart the loops that run here
 loops.py              defines a source of a library's own batches, and one_pass.py reads one for an evaluation
 loader_loop.py        is a DataLoader's loop, with skipping.py and collating.py, and loader_passes.py its first pass
 map_style.py          seeds the examples of a dataset, with seeding.py and kept_generators.py

@@ -9,6 +9,7 @@ import functools
 import gc
 import multiprocessing
 import multiprocessing.util
+import operator
 import os
 import select
 import signal
@@ -19,7 +20,7 @@ import time
 import traceback
 import warnings
 import weakref
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Collection, Generator, Iterator
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, NoReturn
@@ -69,9 +70,17 @@ def guarded(guard: Guard) -> Iterator[None]:
 
 
 class Fork:
-    """The items of a generator. If `idle_s` is given, the fork ends once none has been taken for so long."""
+    """The items of a generator. If `idle_s` is given, the fork ends once none has been taken for so long.
 
-    def __init__(self, items: Callable[[], Generator[Any, None, None]], idle_s: float | None = None) -> None:
+    If it is `lent` the descriptors of some connections, it makes an item only when it is asked to (see lending.py).
+    """
+
+    def __init__(
+        self,
+        items: Callable[[], Generator[Any, None, None]],
+        idle_s: float | None = None,
+        lent: Collection[int] | None = None,
+    ) -> None:
         self._socket, other = socket.socketpair()
         self._socket.settimeout(None)
         self._buffer, self._stuck, self._most_copied_bytes = bytearray(), 0, unsharing.most_copied_bytes()
@@ -87,7 +96,7 @@ class Fork:
                 warnings.filterwarnings("ignore", r".*fork\(\)")  # JAX warns of every fork.
                 self.pid = os.fork()
                 if not self.pid:
-                    _serve(other, trapping, items, idle_s, parent, self._most_copied_bytes)
+                    _serve(other, trapping, items, idle_s, lent, parent, self._most_copied_bytes)
             weakref.finalize(self, _dismiss, self._socket, self.pid, parent)
             weakref.finalize(self, self._trap.close)
             with contextlib.suppress(OSError):
@@ -106,6 +115,11 @@ class Fork:
         """Gives the fork and its workers a priority below this process's, as far as the system allows."""
         with contextlib.suppress(OSError):
             os.setpriority(os.PRIO_PGRP, self.pid, os.nice(0) + more)
+
+    def ask(self) -> None:
+        """Has a fork that is lent connections make its next item."""
+        with contextlib.suppress(ConnectionError):  # `take` will find that it has died.
+            self._socket.send(b".", socket.MSG_NOSIGNAL)
 
     def is_ready(self, patience_s: float) -> bool:
         """Waits for the next item to begin to come."""
@@ -219,6 +233,7 @@ def _serve(
     trap: socket.socket,
     items: Callable[[], Generator[Any, None, None]],
     idle_s: float | None,
+    lent: Collection[int] | None,
     parent: int,
     most_copied_bytes: int,
 ) -> NoReturn:
@@ -233,9 +248,13 @@ def _serve(
         os.setpgid(0, 0)
         _thread.start_new_thread(_end_with, (parent, sending.fileno(), outbox))
         sending.settimeout(idle_s)
-        unsharing.divert_sockets(trap.fileno(), sending.fileno())
+        unsharing.divert_sockets(trap.fileno(), [sending.fileno(), *(lent or ())])
+        unsharing.renew_clients(os.fstat(trap.fileno()).st_ino)
         _leave_parent(most_copied_bytes)
         own, around = items(), _guard.get()
+        while lent is not None:
+            sending.recv(1) or _end_group()
+            send((around or operator.call)(lambda: _frame(outbox, _ITEM, next(own))))
         while around:
             send(around(functools.partial(_some_frames, outbox, own)))
         while True:

@@ -17,7 +17,7 @@ from meshcut.data.seeding import mixed
 from meshcut.project.own_code import is_users_class, is_users_function
 from meshcut.support.objects import Visit, Walk, closure_of, names_in
 
-_MOST_PARTS, _MOST_THINGS = 1000, 100_000
+MOST_PARTS, _MOST_THINGS = 1000, 100_000
 """A container with more parts holds examples, and so does whatever lies beyond so many things."""
 
 
@@ -55,13 +55,19 @@ def global_generators() -> list[Any]:
 
 def kept_by(owner: Any, with_samplers: bool = False) -> list[Any]:
     """Returns the generators, other than the global ones, that an object leads to."""
-    library, shared, found, seen = sys.modules.get("torch.utils.data"), global_generators(), list[Any](), 0
+    library, shared = sys.modules.get("torch.utils.data"), global_generators()
     closed = (library.Sampler, library.DataLoader) if library and not with_samplers else ()
+    return [x for x in reached_from(owner, _access_to, closed) if all(x is not each for each in shared)]
+
+
+def reached_from(owner: Any, is_wanted: Callable[[Any], object], closed: tuple[type, ...] = ()) -> list[Any]:
+    """Returns the wanted things that an object leads to, other than through those of the `closed` classes."""
+    found, seen = list[Any](), 0
 
     def look_into(walk: Walk, visit: Visit) -> None:
         nonlocal seen
-        if _access_to(visit.thing):
-            found.extend([visit.thing] * all(visit.thing is not each for each in shared))
+        if is_wanted(visit.thing):
+            found.append(visit.thing)
         elif seen < _MOST_THINGS and not isinstance(visit.thing, closed):
             for part in _parts_of(visit.thing):
                 seen += 1
@@ -79,7 +85,7 @@ def _parts_of(thing: Any) -> list[Any]:
         return [*closure_of(thing).values(), *(thing.__defaults__ or ()), *named]
     if isinstance(thing, type):
         return [*vars(thing).values(), *thing.__bases__] if is_users_class(thing) else []
-    if isinstance(thing, ModuleType) or (isinstance(thing, list | tuple | dict) and len(thing) > _MOST_PARTS):
+    if isinstance(thing, ModuleType) or (isinstance(thing, list | tuple | dict) and len(thing) > MOST_PARTS):
         return []
     return gc.get_referents(thing)
 

@@ -23,7 +23,6 @@ from meshcut.data.collating import Collating, own_collator
 from meshcut.data.corpus import hash_dataset
 from meshcut.data.cursor import Form
 from meshcut.data.items import END, Item, Start
-from meshcut.data.kept_generators import kept_by
 from meshcut.data.loops import Loop
 from meshcut.data.passes import FirstState, is_huggingface_stream, known_shuffles, parts_of_loader
 from meshcut.data.records import detached, hash_record
@@ -74,8 +73,9 @@ class LoaderLoop(Loop):
             _require_whole_dataset(each)
         super().__init__()
 
-    def generators(self) -> list[Any]:
-        return kept_by(self.loader, with_samplers=True)
+    @property
+    def users_data(self) -> Any:
+        return self.loader
 
     @property
     def batch_size(self) -> int | None:  # type: ignore[override]
@@ -215,8 +215,9 @@ class _Indices(Streamed):
     def __init__(self, source: LoaderLoop) -> None:
         self._source, self.home = source, source.home
 
-    def generators(self) -> list[Any]:
-        return self._source.generators()
+    @property
+    def users_data(self) -> Any:
+        return self._source.loader
 
     def hash_records(self) -> int:
         return self.hash_of_first()

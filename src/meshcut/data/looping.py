@@ -6,9 +6,11 @@ then nothing is skipped.
 
 A stream may hide a passing error by ending early, or by leaving out a file. So a pass of a new length has ended only
 once a second reading ends there too, and the first pass that differs in length from the one before it gets a prover.
+If the run ends before its second pass does, the end of the first is read once more.
 """
 
 import contextlib
+import copy
 import enum
 import functools
 import logging
@@ -41,8 +43,8 @@ CALLED = "the Stream"
 _MOST_PROVERS = 3
 _SMALL_BYTES = 512
 """Clearing zlib's usual tables would take longer than packing so little."""
-_unproven: "weakref.WeakSet[Looping]" = weakref.WeakSet()
-os.register_at_fork(after_in_child=_unproven.clear)
+_of_runs: "weakref.WeakSet[Looping]" = weakref.WeakSet()
+os.register_at_fork(after_in_child=_of_runs.clear)
 
 
 class Home(enum.Enum):
@@ -50,7 +52,8 @@ class Home(enum.Enum):
 
     FORK = enum.auto()
     HERE = enum.auto()
-    """In this process, since it cannot run in a fork. Nothing can replay it beside itself there."""
+    """In this process, since it cannot run in a fork. Nothing can replay it beside itself there, so it skips earlier
+    passes only if they have left its variables as they were."""
     ANYWHERE = enum.auto()
     """In this process, since it remembers nothing and draws nothing."""
 
@@ -65,7 +68,8 @@ class Looped(Looper, Protocol):
 
     @property
     def has_one_iterator(self) -> bool: ...
-    def generators(self) -> list[Any]: ...
+    @property
+    def users_data(self) -> Any: ...
 
 
 class StreamChanged(DataFault):
@@ -104,6 +108,8 @@ class _Saved(msgspec.Struct, array_like=True, tag="loop"):
     length: int = 0
     anchor: Anchor = (0, 0, 0)
     since: int = -1
+    has_forgotten: bool = False
+    """The `Run.has_forgotten` at the end of the last pass."""
 
 
 class Looping:
@@ -127,12 +133,16 @@ class Looping:
         self.at = Position(*self._anchor)
         if saved.since == track.since:
             self._anchor, self.at = saved.anchor, Position(*self._anchor, saved.earlier, saved.length)
-        self._mark, self._token = saved.mark, object()
+        self._mark, self._token, self._has_forgotten = saved.mark, object(), saved.has_forgotten
         self._starts = [(self.at, saved.mark)]
         """Where it could skip to in this pass."""
         self._prover: Run | None = None
         self._provers, self._has_skipped, self._has_varied = 0, False, False
         self._run: Run | None = None
+        self._at_first_end: tuple[Looping, int] | None = None
+        """A copy of itself at the end of a pass whose length no other has borne out, with the step that needed more."""
+        if self._reading:
+            _of_runs.add(self)
         self._reopen(self._starts if may_skip else [], then_replays=not may_skip)
 
     @property
@@ -140,11 +150,18 @@ class Looping:
         """Whether the user's own objects have been used for another reading since."""
         return self._source.has_one_iterator and self._source.opened_by is not self._token
 
+    @property
+    def is_unproven(self) -> bool:
+        """Whether its prover has yet to catch up."""
+        return self._prover is not None
+
     def state(self) -> bytes:
         """Returns that of a bookmark at its position, or nothing if it could not skip there."""
         if not (self._mark or (self.at.passes and not self.at.read)):
             return b""
-        saved = _Saved(self._mark, self.at.earlier, self.at.length, self._anchor, self._track.since)
+        saved = _Saved(
+            self._mark, self.at.earlier, self.at.length, self._anchor, self._track.since, self._has_forgotten
+        )
         encoded = msgspec.msgpack.encode(saved)
         packer = zlib.compressobj(1, wbits=9, memLevel=1) if len(encoded) < _SMALL_BYTES else zlib.compressobj(1)
         return packer.compress(encoded) + packer.flush()
@@ -153,10 +170,15 @@ class Looping:
         """Returns the next record, or `END`, after which the next pass begins."""
         given = self._take()
         if given.record is END and self._confirms_ends and 0 < self.at.read != self.at.length:
-            given = self._read_again() or given
+            if further := self._read_again():
+                name, count, given = self._track.name, self.at.read, further
+                logger.warning('"%s" has ended early, after %d records. A second reading goes on.', name, count)
+        if given.record is END:
+            self._note_end()
         before, self.at, self._mark = self.at, given.after, given.mark
         if given.record is END:
-            self._starts = [(self.at, given.mark)]
+            assert self._run
+            self._starts, self._has_forgotten = [(self.at, given.mark)], self._run.has_forgotten
             self._after_a_pass(before)
         elif given.mark:
             self._starts = [*self._starts[:1], *self._starts[1:][-1:], (self.at, given.mark)]
@@ -167,6 +189,24 @@ class Looping:
     def settle(self) -> None:
         """Waits until all that it has given is proved."""
         self._hear_prover(math.inf)
+        if self._at_first_end:
+            (then, step), further = self._at_first_end, None
+            with contextlib.suppress(Exception):  # Only a record counts, since a file may be away now.
+                further = copy.copy(then)._read_again()
+            if further:
+                raise DataFault(
+                    f'"{self._track.name}" ended after {then.at.read:,} records at step {step:,}, and now goes on. If a '
+                    "file was away then, the run has begun its next pass too early. Go back to a commit from before "
+                    "that step, with --from-step."
+                )
+            self._at_first_end = None
+
+    def _note_end(self) -> None:
+        self._at_first_end, block = None, calling_block()
+        if self._confirms_ends and self._source.home is Home.FORK and not self.at.length and block:
+            then = copy.copy(self)
+            then._run = then._prover = None
+            self._at_first_end = then, (block.number or 0) + 1
 
     def _take(self) -> Given:
         for is_last in (False, True):
@@ -189,7 +229,7 @@ class Looping:
         giving = functools.partial(given_by, source, start._replace(is_in_a_fork=is_forked), at, self._anchor)
         if source.home is Home.HERE:
             source.opened_by = self._token
-        return Run(giving, self.at, is_forked, source.generators() if source.home is Home.HERE else None)
+        return Run(giving, self.at, is_forked, (source.users_data,) if source.home is Home.HERE else ())
 
     def _arrived(self, at: Position, mark: bytes) -> Run | None:
         """Returns a run that has come to the present position from an earlier one, if it has had the same records."""
@@ -201,7 +241,7 @@ class Looping:
         """Takes the first of these starts that leads to the present position. The last resort is a replay."""
         self._run = None
         try:
-            skips = [(at, mark) for at, mark in starts if at[:2] != (0, 0)]
+            skips = [(at, mark) for at, mark in starts if at[:2] != (0, 0) and self._may_skip_to(at)]
             if skips and self._source.home is Home.FORK and not self._prover:
                 self._start_prover()
                 self._hear_prover_for_a_while(is_trained_on=then_replays)
@@ -213,15 +253,18 @@ class Looping:
                     if run := self._arrived(at, mark):
                         self._run = run
                         return
-            self._drop_prover()
+            self._prover = None
             is_plain = self._source.home is Home.ANYWHERE and self.at.passes
             self._run = self._arrived(Position(self.at.passes, 0, 0, *self.at[3:]) if is_plain else Position(), b"")
         except NeedsThisProcess:
             self._source.home = Home.HERE
-            self._drop_prover()
+            self._prover = None
             return self._reopen(starts, then_replays)
         if not self._run:
             raise StreamChanged(self._track.name)
+
+    def _may_skip_to(self, at: Position) -> bool:
+        return self._source.home is not Home.HERE or not at.passes or self._has_forgotten
 
     def _read_again(self) -> Given | None:
         """Returns the next record, if another reading of the pass goes on where this one has ended.
@@ -229,7 +272,8 @@ class Looping:
         A skip can confirm the end. But only a replay can show that it is early, since a pass may depend on the last.
         """
         is_forked = self._source.home is Home.FORK
-        starts = list(dict.fromkeys([*(self._starts[-2::-1] or self._starts), *[(Position(), b"")] * is_forked]))
+        skips = [each for each in self._starts[-2::-1] or self._starts if self._may_skip_to(each[0])]
+        starts = list(dict.fromkeys([*skips, *[(Position(), b"")] * (is_forked or not skips)]))
         run = None
         for at, mark in starts:
             if self._has_varied and at.passes < self.at.passes:
@@ -249,17 +293,14 @@ class Looping:
             )
         if given.record is not END or not is_forked:
             self._run = run
-        if given.record is END:
-            return None
-        name, count = self._track.name, self.at.read
-        logger.warning('"%s" has ended early, after %d records. A second reading goes on.', name, count)
-        return given
+        return None if given.record is END else given
 
     def _after_a_pass(self, end: Position) -> None:
+        is_first_to_vary = end.length not in (0, end.read) and not self._has_varied
+        self._has_varied |= is_first_to_vary
         if self._source.home is not Home.FORK or not self._confirms_ends:
             return
-        if end.length not in (0, end.read) and not self._has_varied:
-            self._has_varied = True
+        if is_first_to_vary:
             if not self._prover:
                 self._start_prover()
             self._hear_prover_for_a_while(is_trained_on=True)
@@ -279,12 +320,6 @@ class Looping:
         self._prover = self._start(Position(), b"")
         assert self._prover.fork
         self._prover.fork.set_niceness(NICENESS)
-        if self._reading:
-            _unproven.add(self)
-
-    def _drop_prover(self) -> None:
-        self._prover = None
-        _unproven.discard(self)
 
     def _hear_prover_for_a_while(self, is_trained_on: bool) -> None:
         began = time.monotonic()
@@ -326,15 +361,14 @@ class Looping:
                 )
             assert prover.fork
             prover.fork.set_niceness(0)
-            self._run, self._has_skipped = prover, False
-            self._drop_prover()
+            self._run, self._prover, self._has_skipped = prover, None, False
 
     def _drop_prover_for_good(self) -> None:
         self._source.home = Home.HERE
-        self._drop_prover()
+        self._prover = None
         self._reopen(self._starts[::-1], then_replays=True)
 
 
-def unproven_of(reading: str) -> list[Looping]:
-    """Returns the loops of the reading with this key whose provers have yet to catch up."""
-    return [each for each in list(_unproven) if each._reading == reading]
+def loops_of(reading: str) -> list[Looping]:
+    """Returns the open loops of the reading with this key."""
+    return [each for each in list(_of_runs) if each._reading == reading]

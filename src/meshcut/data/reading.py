@@ -70,7 +70,7 @@ class Reading:
 
     def settle(self) -> None:
         """Waits until any skip that has led to its batches is proved. It raises if one was wrong."""
-        for each in looping.unproven_of(self.key):
+        for each in looping.loops_of(self.key):
             each.settle()
 
     def can_make(self, number: int) -> bool:
@@ -119,7 +119,8 @@ class Made:
         """Returns the places that the rows which have been loaded have come to."""
         drawn = (Reached(draw.reached(self._fingerprint)) for draw in self._draws)
         both = Cursor().after([*drawn, *self.block.elsewhere])
-        is_unproven = bool(looping.unproven_of(self.block.reading)) or any(x.is_unproven for x in self.block.elsewhere)
+        is_unproven = any(x.is_unproven for x in looping.loops_of(self.block.reading))
+        is_unproven |= any(x.is_unproven for x in self.block.elsewhere)
         return Reached(both.sources, furthest([*both.called, *self.block.called]), is_unproven)
 
 

@@ -1,6 +1,7 @@
 """Runs a loop once, from some start: in a fork if it can, and otherwise in this process."""
 
 import collections
+import contextlib
 import functools
 import time
 from collections.abc import Callable, Generator
@@ -8,9 +9,10 @@ from typing import Any
 
 from meshcut.data.forks import POLL_S, Died, Fork
 from meshcut.data.items import END, Aim, Given, Position
-from meshcut.data.kept_generators import Drawn, global_generators
+from meshcut.data.kept_generators import Drawn, global_generators, kept_by
 from meshcut.data.placing import making, own_block
 from meshcut.data.records import detached
+from meshcut.data.variables import Variables
 from meshcut.errors import DataFault
 
 _MOST_AT_ONCE, _ENOUGH_S = 64, 0.005
@@ -26,10 +28,10 @@ Giving = Callable[[Aim], Generator[Given, None, None]]
 class Run:
     """The items of a loop, from the first that reaches an aim. Without `here`, it runs in a fork.
 
-    `here` are the generators that the loop keeps, if it may draw at all.
+    `here` has the user's data, if the loop may draw or remember anything.
     """
 
-    def __init__(self, giving: Giving, aim: Position, is_forked: bool, here: list[Any] | None = None) -> None:
+    def __init__(self, giving: Giving, aim: Position, is_forked: bool, here: tuple[Any, ...] = ()) -> None:
         self.aim, self._told, self._waiting = Aim(aim), 0, collections.deque[Given | Exception]()
         self.fork: Fork | None = None
         self._latest: Position | None = None
@@ -41,8 +43,15 @@ class Run:
             self.fork = self._forked()
         else:
             self._items, self._at_once = giving(self.aim), 1
-            self._drawn = Drawn([] if here is None else [*global_generators(), *here])
+            self._variables = Variables(here)
+            with self._variables.in_use():
+                self._drawn = Drawn([*global_generators(), *kept_by(here, with_samplers=True)] if here else [])
             self._states = self._drawn.states()
+
+    @property
+    def has_forgotten(self) -> bool:
+        """Whether it runs here, and the user's variables are as they were. It is exact at the end of a pass."""
+        return not self.fork and self._variables.are_as_at_first
 
     def is_ready(self, patience_s: float = 0.0) -> bool:
         """Waits for the next item."""
@@ -95,7 +104,7 @@ class Run:
     def _read_here(self) -> list[Given | Exception]:
         """An error waits until the records before it have been given. So does the next pass."""
         found, began = list[Given | Exception](), time.monotonic()
-        with self._drawn.restored():
+        with self._drawn.restored(), self._variables.in_use() if self._states else contextlib.nullcontext():
             self._drawn.put(self._states)
             try:
                 for given in self._items:

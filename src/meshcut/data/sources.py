@@ -208,9 +208,10 @@ class Streamed(Source):
         """Returns where it goes on from a place of release 0.3.0's, which did not run its loop."""
         return Place(place.step, place.passes, place.taken, place.tokens, digest=None)
 
-    def generators(self) -> list[Any]:
-        """Returns those that its loop keeps, beside the global ones."""
-        return []
+    @property
+    def users_data(self) -> Any:
+        """The user's object that its loop iterates."""
+        return None
 
     @property
     def marks_apart(self) -> int:

@@ -79,8 +79,9 @@ class Stream(Streamed):
         is_made_anew |= is_from_grain(self._data) and self._iterators_state is None
         return super().has_one_iterator and not is_made_anew
 
-    def generators(self) -> list[Any]:
-        return kept_by(self._data, with_samplers=True)
+    @property
+    def users_data(self) -> Any:
+        return self._data
 
     def loop(self, start: Start) -> Iterator[Item | None]:
         data, mark = self._data, start.mark

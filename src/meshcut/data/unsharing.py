@@ -7,12 +7,14 @@ import fcntl
 import functools
 import mmap
 import os
+import queue
 import re
 import signal
 import stat
 import sys
 import tempfile
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Collection
 from ctypes import c_size_t, c_void_p
 from multiprocessing import connection
 from pathlib import Path
@@ -42,12 +44,42 @@ def reopen_files() -> None:
                 os.close(own)
 
 
-def divert_sockets(to: int, own: int) -> None:
+def divert_sockets(to: int, own: Collection[int]) -> None:
     """Puts one socket in the place of all that are inherited but the fork's `own`. It then takes nobody's answers."""
     for number in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
-            if number > 2 and number not in (to, own) and stat.S_ISSOCK(os.fstat(number).st_mode):
+            if number > 2 and number not in (to, *own) and stat.S_ISSOCK(os.fstat(number).st_mode):
                 os.dup2(to, number, inheritable=False)
+
+
+def renew_clients(trap: int) -> None:
+    """Has Python's own HTTP connections and pools of threads start anew at their first use, as they can at any time.
+
+    `trap` is the inode of the socket that has taken the place of the inherited ones.
+    """
+    if client := sys.modules.get("http.client"):
+        put_request = client.HTTPConnection.putrequest
+
+        def put_own_request(self: Any, *arguments: Any, **options: Any) -> Any:
+            if self.sock and self.auto_open and os.fstat(self.sock.fileno()).st_ino == trap:
+                self.close()
+            return put_request(self, *arguments, **options)
+
+        client.HTTPConnection.putrequest = put_own_request
+
+    if pools := sys.modules.get("concurrent.futures.thread"):
+        submit = pools.ThreadPoolExecutor.submit
+
+        def submit_here(self: Any, /, *arguments: Any, **options: Any) -> Any:
+            if self._threads and not any(each.is_alive() for each in list(self._threads)):
+                self._work_queue, self._idle_semaphore, self._threads = (
+                    queue.SimpleQueue(),
+                    threading.Semaphore(0),
+                    set(),
+                )
+            return submit(self, *arguments, **options)
+
+        pools.ThreadPoolExecutor.submit = submit_here
 
 
 def most_copied_bytes() -> int:

@@ -3,6 +3,7 @@
 A step gets its *parts*, which are the batches for which the loop would call `training_step`.
 """
 
+import abc
 import copy
 import gc
 import itertools
@@ -19,6 +20,8 @@ import torch
 from torch.utils.data import BatchSampler, IterableDataset
 
 from meshcut.data.cursor import Form, Place
+from meshcut.data.forks import NeedsThisProcess
+from meshcut.data.lending import on_loan
 from meshcut.data.loops import Item, Loop, Start
 from meshcut.data.one_pass import OnePass
 from meshcut.data.records import count_rows, hash_record
@@ -32,6 +35,10 @@ from meshcut.frontend.torch.trainer.sharing import Sharing, name_of
 
 _PLAIN_SAMPLERS = ("SequentialSampler", "RandomSampler", "SeedableRandomSampler", "_InfiniteConstantSampler")
 """Their order is the same for any batch size."""
+_IN_A_FORK = (
+    "A trainer's data is read in a fork, so it may not use JAX, and its batches must be picklable. Nor may it wait for "
+    "a thread that the job has started, or use an encrypted connection of the job's that does not reconnect."
+)
 _READS_MODE = (
     "The trainer's training data reads the model's `training`. In train() that is False for the batches at the start "
     "or after an evaluation, which a run does not repeat."
@@ -54,14 +61,49 @@ class Loaders:
         self.sharing = Sharing(trainer, {"loader": self.training} | self.sets)
 
 
-class TrainersLoop(Loop):
+class OfTrainer(Loop):
+    """A loop that spoils its trainer, and so always runs in a fork."""
+
+    has_one_iterator = False
+
+    def __init__(self, loaders: Callable[[], Loaders]) -> None:
+        self._loaders = loaders
+        super().__init__()
+
+    @property
+    @abc.abstractmethod
+    def loader(self) -> Any:
+        """The trainer's loader that it reads."""
+
+    @abc.abstractmethod
+    def in_a_fork(self, start: Start) -> Iterator[Item | None]:
+        """Does what `loop` does."""
+
+    def loop(self, start: Start) -> Iterator[Item | None]:
+        if start.is_in_a_fork:
+            yield from self.in_a_fork(start)
+            return
+        if self.loader.num_workers:
+            raise DataFault(f"{_IN_A_FORK} With a connection that the job has opened, give dataloader_num_workers=0.")
+        unmarked = (item and Item(item.batch) for item in self.in_a_fork(start))  # Nothing could prove a skip.
+        try:
+            yield from on_loan(self.loader, lambda: unmarked)
+        except NeedsThisProcess:
+            raise DataFault(f"{_IN_A_FORK} Open that when the dataset is read, and not in `build`.") from None
+
+
+class TrainersLoop(OfTrainer):
     """A stream whose items are whole steps, and whose one pass is all of `train`."""
 
     follows_runs_seed = False
 
     def __init__(self, loaders: Callable[[], Loaders]) -> None:
-        self._loaders, self._rows = loaders, dict[int, tuple[int, int]]()
-        super().__init__()
+        self._rows = dict[int, tuple[int, int]]()
+        super().__init__(loaders)
+
+    @property
+    def loader(self) -> Any:
+        return self._loaders().training
 
     def parts(self, batch: Any) -> list[Any]:
         return parts_of(batch)
@@ -118,9 +160,8 @@ class TrainersLoop(Loop):
             )
         return batch | _with_parts(parts[ends.index(rows) + 1 :], len(batch["parts"]))
 
-    def loop(self, start: Start) -> Iterator[Item | None]:
+    def in_a_fork(self, start: Start) -> Iterator[Item | None]:
         """The trainer's loop calls back, so it needs a thread. That runs only while an item is awaited."""
-        require_fork(start)
         items, turns = queue.SimpleQueue[Item | BaseException | None](), threading.Semaphore(0)
 
         def put(item: Any) -> None:
@@ -132,15 +173,6 @@ class TrainersLoop(Loop):
             yield item
             turns.release()
         raise item
-
-
-def require_fork(start: Start) -> None:
-    """Refuses data that could be read only in this process, whose trainer has to stay as it is."""
-    if not start.is_in_a_fork:
-        raise DataFault(
-            "A trainer's data is read in a fork, so it may not use JAX, and its batches must be picklable. Nor may it "
-            "use a thread or a connection that the job has opened, so close that, and open another when it is read."
-        )
 
 
 def _with_parts(parts: list[Any], most: int) -> dict[str, Any]:

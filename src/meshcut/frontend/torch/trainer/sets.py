@@ -8,13 +8,13 @@ from typing import Any
 import torch
 from torch.utils.data import BatchSampler, IterableDataset
 
-from meshcut.data.loops import END, Item, Loop, Start
+from meshcut.data.loops import END, Item, Start
 from meshcut.data.one_pass import OnePass
 from meshcut.data.seeding import seed_all
 from meshcut.data.skipping import Skipper
 from meshcut.frontend.torch.symbolic.tripwires import Tripwire
 from meshcut.frontend.torch.trainer.arguments import library_class
-from meshcut.frontend.torch.trainer.loop import Loaders, Refusing, require_fork
+from meshcut.frontend.torch.trainer.loop import Loaders, OfTrainer, Refusing
 from meshcut.job.evaluation import Evaluation, Pass
 
 
@@ -30,17 +30,20 @@ class TrainersSet(Evaluation):
         return Pass(batches.batch, len(loader) if is_counted else sum(1 for _ in batches), is_computed=True)
 
 
-class _SetLoop(Loop):
+class _SetLoop(OfTrainer):
     def __init__(self, loaders: Callable[[], Loaders], name: str) -> None:
-        self._loaders, self._name = loaders, name
-        super().__init__()
+        self._name = name
+        super().__init__(loaders)
+
+    @property
+    def loader(self) -> Any:
+        return self._loaders().sets[self._name]
 
     def digests(self, record: Any, digest: int) -> list[int]:
         return [digest]
 
-    def loop(self, start: Start) -> Iterator[Item | None]:
-        require_fork(start)
-        trainer, loader = self._loaders().trainer, self._loaders().sets[self._name]
+    def in_a_fork(self, start: Start) -> Iterator[Item | None]:
+        trainer, loader = self._loaders().trainer, self.loader
         keeps_all = library_class(trainer).__name__ == "Seq2SeqTrainer"
         gather = trainer.accelerator.gather if keeps_all else trainer.accelerator.gather_for_metrics
         seed_all(trainer.args.seed)

@@ -1,0 +1,139 @@
+"""A loop that needs this process's threads or connections has the records that it has by itself."""
+
+import itertools
+import os
+import signal
+
+import numpy as np
+import pytest
+
+from meshcut.data import Feed, Stream
+from meshcut.data.forks import Died
+from meshcut.data.lending import on_loan
+from meshcut.data.looping import Home
+from meshcut.errors import DataFault, MeshcutError
+from tests.data import clients
+from tests.support.feeds import Run
+
+
+def records_of(epoch):
+    """All passes begin alike, so only their ends tell them apart."""
+    return [0, 1, 2, *range(10 * epoch, 10 * epoch + min(epoch, 3))]
+
+
+class InAnAttribute:
+    epoch = 0
+
+    def __iter__(self):
+        self.epoch += 1
+        return iter(records_of(self.epoch))
+
+
+class AtItsEnd:
+    __slots__ = ["epoch"]
+
+    def __iter__(self):
+        yield from records_of(getattr(self, "epoch", 1))
+        self.epoch = getattr(self, "epoch", 1) + 1
+
+
+class InAList:
+    def __init__(self):
+        self.settings = {"stages": [*range(1, 20)]}
+
+    def __iter__(self):
+        return iter(records_of(self.settings["stages"].pop(0)))
+
+
+class InAnArray:
+    def __init__(self):
+        self.epoch = np.zeros((), int)
+
+    def __iter__(self):
+        self.epoch[...] += 1
+        return iter(records_of(int(self.epoch)))
+
+
+def in_a_closure():
+    epoch = 0
+
+    def lane(*_):
+        nonlocal epoch
+        epoch += 1
+        return records_of(epoch)
+
+    return lane
+
+
+def in_its_class():
+    class Counting:
+        epochs = 0
+
+        def __iter__(self):
+            Counting.epochs += 1
+            return iter(records_of(Counting.epochs))
+
+    return Counting()
+
+
+@pytest.fixture
+def here(monkeypatch):
+    monkeypatch.setattr(Stream, "home", Home.HERE)
+
+
+WANTED = [record for epoch in range(1, 7) for record in records_of(epoch)]
+
+
+@pytest.mark.parametrize("make", [InAnAttribute, AtItsEnd, InAList, InAnArray, in_a_closure, in_its_class])
+def test_a_stream_that_counts_its_epochs_goes_through_them_in_turn(make, here):
+    data = make()  # All commands and loaders share it, as those of a notebook's job do.
+    run = Run().train(build := lambda: Feed(Stream(data), batch_size=1), 17, faults=[12])
+    assert run.train(build, len(WANTED)).rows() == WANTED
+
+
+def test_each_lane_counts_for_itself(here):
+    rows = Run().train(lambda: Feed(Stream(in_a_closure(), lanes=2), batch_size=2), len(WANTED)).rows()
+    assert rows[::2] == rows[1::2] == WANTED
+
+
+def test_one_that_remembers_nothing_still_skips_its_earlier_passes(here):
+    opened = itertools.count()
+
+    def build():
+        return Feed(Stream(lambda *_: (next(opened), range(5))[1]), batch_size=5)
+
+    run, before = Run().train(build, 50), next(opened)
+    assert run.train(build, 51).rows() == [*range(5)] * 51 and next(opened) - before < 10
+
+
+@pytest.mark.parametrize("client", [clients.http_connection, clients.thread_pool])
+def test_pythons_own_clients_start_anew_in_a_fork(client):
+    with client() as ask:
+        stream = Stream(lambda *_: map(ask, range(9)))
+        assert Run().train(lambda: Feed(stream, batch_size=3), 6).rows() == [*range(9)] * 2
+    assert stream.home is Home.FORK
+
+
+def asking(ask):
+    return on_loan(ask, lambda: (ask(number) for number in range(100)))
+
+
+def test_forks_take_turns_on_a_lent_connection():
+    with clients.plain_socket() as ask:
+        one, other = asking(ask), itertools.islice(asking(ask), 50, None)
+        assert [(next(one), next(other), ask(200)) for _ in range(9)] == [(x, 50 + x, 200) for x in range(9)]
+
+
+def test_none_gets_the_answers_that_another_has_left():
+    with clients.plain_socket(answers=2) as ask:
+        assert next(asking(ask)) == 0
+        with pytest.raises(DataFault, match="leaves answers unread"):
+            next(asking(ask))
+
+
+def test_a_connection_is_not_lent_again_if_its_fork_has_died():
+    with clients.plain_socket() as ask:
+        with pytest.raises(Died):
+            next(on_loan(ask, lambda: (os.kill(os.getpid(), signal.SIGKILL) for _ in "x")))
+        with pytest.raises(MeshcutError, match="was cut off"):
+            next(asking(ask))
