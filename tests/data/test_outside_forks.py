@@ -1,19 +1,22 @@
 """A loop that needs this process's threads or connections has the records that it has by itself."""
 
+import contextlib
 import itertools
+import math
 import os
 import signal
 
 import numpy as np
 import pytest
 
-from meshcut.data import Feed, Stream
+from meshcut.data import Feed, Stream, looping
 from meshcut.data.forks import Died
 from meshcut.data.lending import on_loan
 from meshcut.data.looping import Home
+from meshcut.data.reading import Reading
 from meshcut.errors import DataFault, MeshcutError
 from tests.data import clients
-from tests.support.feeds import Run
+from tests.support.feeds import Counted, Run, only_skip
 
 
 def records_of(epoch):
@@ -96,7 +99,8 @@ def test_each_lane_counts_for_itself(here):
     assert rows[::2] == rows[1::2] == WANTED
 
 
-def test_one_that_remembers_nothing_still_skips_its_earlier_passes(here):
+def test_one_that_remembers_nothing_still_skips_its_earlier_passes(here, monkeypatch):
+    only_skip(monkeypatch)
     opened = itertools.count()
 
     def build():
@@ -104,6 +108,28 @@ def test_one_that_remembers_nothing_still_skips_its_earlier_passes(here):
 
     run, before = Run().train(build, 50), next(opened)
     assert run.train(build, 51).rows() == [*range(5)] * 51 and next(opened) - before < 10
+
+
+class WrongLater(Counted):
+    """Its state leaves out a count, which shows only from record 300 on."""
+
+    def __iter__(self):
+        return (record + (record >= 300) * count for count, record in enumerate(super().__iter__()))
+
+
+@pytest.mark.parametrize("patience_s", [0, math.inf])
+def test_a_skip_is_proved_by_the_last_step(here, monkeypatch, patience_s):
+    monkeypatch.setattr(looping, "PATIENCE_S", patience_s)
+    run = Run().train(build := lambda: Feed(Stream(WrongLater(range(999))), batch_size=10), 20)
+    with contextlib.nullcontext() if patience_s else pytest.raises(looping.Disproved):
+        assert run.train(build, 31).rows()[300] == 600
+
+
+def test_a_long_replay_shows_its_progress(here):
+    cursor, told = Run().train(build := lambda: Feed(Stream(InAnAttribute()), batch_size=1), 30).cursors.now, []
+    with Reading(feed := build(), cursor, told.append).batch(30):
+        assert np.asarray(feed(30)).tolist() == WANTED[30:31]
+    assert told.count(True) >= 27
 
 
 @pytest.mark.parametrize("client", [clients.http_connection, clients.thread_pool])

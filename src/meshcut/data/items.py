@@ -15,7 +15,7 @@ that is likely to be right, since looping.py proves that.
 import contextlib
 import enum
 import mmap
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from typing import Any, NamedTuple, Protocol
 
 from meshcut.data import states
@@ -105,6 +105,8 @@ class Aim:
 
     def __init__(self, position: Position) -> None:
         self._numbers = memoryview(mmap.mmap(-1, 24)).cast("Q")
+        self.on_count: Callable[[], object] = bool
+        """Hears of each record that a loop in this process passes over."""
         self.move_to(position)
 
     def move_to(self, position: Position) -> None:
@@ -121,6 +123,7 @@ class Aim:
 
     def count(self) -> None:
         self._numbers[2] += 1
+        self.on_count()
 
 
 def given_by(source: Looper, start: Start, at: Position, anchor: Anchor, aim: Aim) -> Generator[Given, None, None]:

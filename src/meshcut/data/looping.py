@@ -2,7 +2,7 @@
 
 A loop that has skipped to its place gets a *prover*: a second fork, which replays the loop in full beside it. Once that
 has caught up, the two must have the same running hashes, and the prover takes over. A short replay is waited for, and
-then nothing is skipped.
+then nothing is skipped. A loop that cannot run in a fork is replayed when it is to settle, at the run's last step.
 
 A stream may hide a passing error by ending early, or by leaving out a file. So a pass of a new length has ended only
 once a second reading ends there too, and the first pass that differs in length from the one before it gets a prover.
@@ -85,6 +85,16 @@ class StreamChanged(DataFault):
 class Disproved(DataFault):
     """A replay has given other records than the run has trained on."""
 
+    def __init__(self, name: str) -> None:
+        super().__init__(
+            f'when "{name}" {DISPROVED}. Its files have changed or were away, or it remembers something that a skip to '
+            "its place loses, and the run will then skip no more"
+        )
+
+
+class _Late(Exception):
+    """A replay in this process has used up its time."""
+
 
 @dataclass(frozen=True)
 class Track:
@@ -139,6 +149,7 @@ class Looping:
         self._prover: Run | None = None
         self._provers, self._has_skipped, self._has_varied = 0, False, False
         self._run: Run | None = None
+        self._owes_a_replay = False
         self._at_first_end: tuple[Looping, int] | None = None
         """A copy of itself at the end of a pass whose length no other has borne out, with the step that needed more."""
         if self._reading:
@@ -152,8 +163,8 @@ class Looping:
 
     @property
     def is_unproven(self) -> bool:
-        """Whether its prover has yet to catch up."""
-        return self._prover is not None
+        """Whether it has skipped, and a replay has yet to catch up."""
+        return self._prover is not None or self._owes_a_replay
 
     def state(self) -> bytes:
         """Returns that of a bookmark at its position, or nothing if it could not skip there."""
@@ -169,10 +180,10 @@ class Looping:
     def next(self) -> Given:
         """Returns the next record, or `END`, after which the next pass begins."""
         given = self._take()
-        if given.record is END and self._confirms_ends and 0 < self.at.read != self.at.length:
-            if further := self._read_again():
-                name, count, given = self._track.name, self.at.read, further
-                logger.warning('"%s" has ended early, after %d records. A second reading goes on.', name, count)
+        is_new_end = given.record is END and self._confirms_ends and 0 < self.at.read != self.at.length
+        if is_new_end and (further := self._read_again()):
+            name, count, given = self._track.name, self.at.read, further
+            logger.warning('"%s" has ended early, after %d records. A second reading goes on.', name, count)
         if given.record is END:
             self._note_end()
         before, self.at, self._mark = self.at, given.after, given.mark
@@ -189,14 +200,16 @@ class Looping:
     def settle(self) -> None:
         """Waits until all that it has given is proved."""
         self._hear_prover(math.inf)
+        if self._owes_a_replay:
+            self._replay_here(math.inf)
         if self._at_first_end:
             (then, step), further = self._at_first_end, None
             with contextlib.suppress(Exception):  # Only a record counts, since a file may be away now.
                 further = copy.copy(then)._read_again()
             if further:
                 raise DataFault(
-                    f'"{self._track.name}" ended after {then.at.read:,} records at step {step:,}, and now goes on. If a '
-                    "file was away then, the run has begun its next pass too early. Go back to a commit from before "
+                    f'"{self._track.name}" ended after {then.at.read:,} records at step {step:,}, and now goes on. If '
+                    "a file was away then, the run has begun its next pass too early. Go back to a commit from before "
                     "that step, with --from-step."
                 )
             self._at_first_end = None
@@ -231,10 +244,16 @@ class Looping:
             source.opened_by = self._token
         return Run(giving, self.at, is_forked, (source.users_data,) if source.home is Home.HERE else ())
 
-    def _arrived(self, at: Position, mark: bytes) -> Run | None:
+    def _arrived(self, at: Position, mark: bytes, deadline: float = math.inf) -> Run | None:
         """Returns a run that has come to the present position from an earlier one, if it has had the same records."""
+
+        def on_progress(is_behind: bool) -> None:
+            if time.monotonic() >= deadline:
+                raise _Late
+            self._track.on_progress(is_behind)
+
         run = self._start(at, mark)
-        is_same = at == self.at or run.take(self._track.on_progress).after.agrees_with(self.at)
+        is_same = at == self.at or run.take(on_progress).after.agrees_with(self.at)
         return run if is_same else None
 
     def _reopen(self, starts: list[tuple[Position, bytes]], then_replays: bool) -> None:
@@ -242,7 +261,7 @@ class Looping:
         self._run = None
         try:
             skips = [(at, mark) for at, mark in starts if at[:2] != (0, 0) and self._may_skip_to(at)]
-            if skips and self._source.home is Home.FORK and not self._prover:
+            if skips and self._source.home is not Home.ANYWHERE and not self._prover:
                 self._start_prover()
                 self._hear_prover_for_a_while(is_trained_on=then_replays)
                 if self._run:
@@ -253,7 +272,7 @@ class Looping:
                     if run := self._arrived(at, mark):
                         self._run = run
                         return
-            self._prover = None
+            self._prover, self._owes_a_replay = None, False
             is_plain = self._source.home is Home.ANYWHERE and self.at.passes
             self._run = self._arrived(Position(self.at.passes, 0, 0, *self.at[3:]) if is_plain else Position(), b"")
         except NeedsThisProcess:
@@ -317,6 +336,9 @@ class Looping:
         return False
 
     def _start_prover(self) -> None:
+        if self._source.home is Home.HERE:
+            self._owes_a_replay = True
+            return
         self._prover = self._start(Position(), b"")
         assert self._prover.fork
         self._prover.fork.set_niceness(NICENESS)
@@ -324,13 +346,21 @@ class Looping:
     def _hear_prover_for_a_while(self, is_trained_on: bool) -> None:
         began = time.monotonic()
         try:
-            self._hear_prover(max(PATIENCE_S - self._source.waited_s, 0.0))
+            patience_s = max(PATIENCE_S - self._source.waited_s, 0.0)
+            self._replay_here(patience_s) if self._owes_a_replay and patience_s else self._hear_prover(patience_s)
         except Disproved:
             if is_trained_on:
                 raise
             raise StreamChanged(self._track.name) from None
         finally:
             self._source.waited_s += time.monotonic() - began
+
+    def _replay_here(self, patience_s: float) -> None:
+        """Lets a replay in this process take over, if it comes to the present position in time."""
+        with contextlib.suppress(_Late):
+            if not (run := self._arrived(Position(), b"", time.monotonic() + patience_s)):
+                raise Disproved(self._track.name)
+            self._run, self._owes_a_replay, self._has_skipped = run, False, False
 
     def _hear_prover(self, patience_s: float) -> None:
         """Lets the prover take over, if it comes to the present position in time."""
@@ -355,10 +385,7 @@ class Looping:
                 deadline = max(deadline, time.monotonic() + POLL_S)  # It is only a few records behind.
                 continue
             if not after.agrees_with(self.at):
-                raise Disproved(
-                    f'when "{self._track.name}" {DISPROVED}. Its files have changed or were away, or it remembers '
-                    "something that a skip to its place loses, and the run will then skip no more"
-                )
+                raise Disproved(self._track.name)
             assert prover.fork
             prover.fork.set_niceness(0)
             self._run, self._prover, self._has_skipped = prover, None, False

@@ -73,7 +73,11 @@ class Run:
         while not (self._waiting or self.is_ready(POLL_S)):
             self.tell_progress(on_progress)
         if not self._waiting:
-            self._waiting.extend(self._read_here())
+            self.aim.on_count = functools.partial(on_progress, True)
+            try:
+                self._waiting.extend(self._read_here())
+            finally:
+                self.aim.on_count = bool
         if isinstance(first := self._waiting[0], Exception):
             raise first
         return first
