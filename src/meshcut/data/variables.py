@@ -38,7 +38,7 @@ class _Variable(NamedTuple):
         holder, name = self
         if name is not None:
             with contextlib.suppress(ValueError):  # A cell may be empty.
-                is_slot = isinstance(holder, CellType) or name in slots_of(type(holder))
+                is_slot = isinstance(holder, CellType) or name in _slots_of(holder)
                 return getattr(holder, name, _ABSENT) if is_slot else _namespace(holder).get(name, _ABSENT)
             return _ABSENT
         if _is_array(holder):
@@ -168,7 +168,7 @@ class Variables:
                 if array.size <= MOST_PARTS and array.flags.writeable and array.dtype.kind in "biuf":
                     follow(thing, lambda: [None])
         elif is_users_class(kind):
-            follow(thing, lambda: [*getattr(thing, "__dict__", ()), *slots_of(kind)])
+            follow(thing, lambda: [*getattr(thing, "__dict__", ()), *_slots_of(thing)])
             parts.append(kind)
         elif kind.__module__.startswith(_WRAPPERS):
             parts += [x for each in getattr(thing, "__dict__", {}).values() for x in _unpacked(each)]
@@ -183,6 +183,11 @@ _WRAPPERS = ("torch.utils.data", "torchdata.", "datasets.", "grain.", "accelerat
 def _unpacked(value: Any) -> list[Any]:
     is_container = isinstance(value, (*_CONTAINERS, tuple))
     return [] if is_container and len(value) > MOST_PARTS else [*value] if is_container else [value]
+
+
+def _slots_of(thing: object) -> tuple[str, ...]:
+    kind: Any = type(thing)
+    return slots_of(kind)
 
 
 def _namespace(holder: Any) -> Any:
