@@ -1,15 +1,18 @@
 """A loop that needs this process's threads or connections has the records that it has by itself."""
 
 import contextlib
+import ctypes
 import itertools
 import math
 import os
 import signal
+import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from meshcut.data import Feed, Stream, looping
+from meshcut.data import Feed, Stream, forks, looping
 from meshcut.data.forks import Died
 from meshcut.data.lending import on_loan
 from meshcut.data.looping import Home
@@ -163,3 +166,23 @@ def test_a_connection_is_not_lent_again_if_its_fork_has_died():
             next(on_loan(ask, lambda: (os.kill(os.getpid(), signal.SIGKILL) for _ in "x")))
         with pytest.raises(MeshcutError, match="was cut off"):
             next(asking(ask))
+
+
+def test_a_fork_that_waits_for_a_missing_thread_is_given_up():
+    fork = forks.Fork(lambda: (threading.Event().wait() for _ in "x"))
+    with pytest.raises(forks.NeedsThisProcess):
+        while not fork.is_ready(forks.POLL_S):
+            pass
+
+
+def test_one_that_holds_the_gil_is_not():
+    def is_in(wait):
+        return any(wait in each.read_text() for each in Path(f"/proc/{fork.pid}/task").glob("*/wchan"))
+
+    fork = forks.Fork(lambda: (ctypes.PyDLL(None).sleep(600) for _ in "x"))
+    try:
+        while not (is_in("nanosleep") and is_in("futex")):  # Its watcher then waits for the GIL.
+            assert not fork.is_ready(0.01)
+        assert not any(forks._waits_for_itself(fork.pid) for _ in range(20))
+    finally:
+        os.kill(fork.pid, signal.SIGKILL)

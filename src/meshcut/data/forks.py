@@ -39,6 +39,7 @@ _READ_BYTES = 1 << 18
 _LOOK_EVERY_MS = 50
 _FUTEX_WAITS = (0x80, 0x89, 0x189)
 """The operations with which a thread waits for another of its own process."""
+_WATCHER = "meshcut-watcher"
 _MOST_AT_ONCE, _ENOUGH_S = 256, 0.005
 _ITEM, _ERROR, _STOP = range(3)
 _ends: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
@@ -131,7 +132,8 @@ class Fork:
         if patience_s >= POLL_S:
             self._require_no_connection()
             self._require_alive()
-            self._stuck = self._stuck + 1 if _waits_for_itself(self.pid) else 0
+            if (is_stuck := _waits_for_itself(self.pid)) is not None:
+                self._stuck = self._stuck + 1 if is_stuck else 0
             if self._stuck * POLL_S >= _STUCK_S:
                 raise NeedsThisProcess
         return False
@@ -185,14 +187,22 @@ class Fork:
         raise Died
 
 
-def _waits_for_itself(pid: int) -> bool:
-    """Returns whether all of a fork's threads but its watcher are waiting for another of its threads."""
+def _waits_for_itself(pid: int) -> bool | None:
+    """Returns whether all of a fork's threads but its watcher are waiting for another of its threads.
+
+    It returns None if the watcher is awake, since they may then be waiting for the GIL.
+    """
+    is_watcher_asleep = False
     try:
-        threads = list(Path(f"/proc/{pid}/task").iterdir())
-        calls = [(each / "syscall").read_text().split() for each in threads if "futex" in (each / "wchan").read_text()]
-        return 0 < sum(len(call) > 2 and int(call[2], 16) in _FUTEX_WAITS for call in calls) == len(threads) - 1
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            channel, call = (thread / "wchan").read_text(), (thread / "syscall").read_text().split()
+            if (thread / "comm").read_text().strip() == _WATCHER:
+                is_watcher_asleep = "poll" in channel or "futex" in channel
+            elif not ("futex" in channel and len(call) > 2 and int(call[2], 16) in _FUTEX_WAITS):
+                return False
     except (OSError, ValueError):
         return False
+    return is_watcher_asleep or None
 
 
 def _dismiss(own_end: socket.socket, pid: int, parent: int) -> None:
@@ -309,6 +319,8 @@ def _leave_parent(most_copied_bytes: int) -> None:
 
 
 def _end_with(parent: int, descriptor: int, outbox: Outbox) -> None:
+    with contextlib.suppress(OSError):
+        Path("/proc/thread-self/comm").write_text(_WATCHER)
     waiting = select.poll()
     waiting.register(descriptor, select.POLLHUP)
     with contextlib.suppress(OSError):

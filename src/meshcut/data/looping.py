@@ -292,10 +292,10 @@ class Looping:
         """
         is_forked = self._source.home is Home.FORK
         skips = [each for each in self._starts[-2::-1] or self._starts if self._may_skip_to(each[0])]
-        starts = list(dict.fromkeys([*skips, *[(Position(), b"")] * (is_forked or not skips)]))
+        starts = list(dict.fromkeys([*skips, (Position(), b"")]))
         run = None
         for at, mark in starts:
-            if self._has_varied and at.passes < self.at.passes:
+            if self._has_varied and at.passes < self.at.passes and (is_forked or not skips):
                 return None  # It remembers its passes and differs in length, so each would need a replay of all.
             is_last, run = (at, mark) == starts[-1], None
             with contextlib.nullcontext() if is_last else contextlib.suppress(Exception):

@@ -12,7 +12,7 @@ import contextlib
 import operator
 import sys
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -24,7 +24,8 @@ from meshcut.support.objects import Visit, Walk, cells_of, delegates_of, names_i
 
 _ABSENT: Any = object()
 _CONTAINERS = (list, dict, set, collections.deque)
-_DATA = (*_CONTAINERS, tuple, frozenset, range, int, float, str, bytes, type(None), np.ndarray, np.generic)
+_LEAVES = (int, float, str, bytes, type(None), np.generic, range, frozenset)
+_DATA = (*_LEAVES, *_CONTAINERS, tuple, np.ndarray)
 _MOST_THINGS = 10_000
 
 
@@ -36,6 +37,8 @@ class _Variable(NamedTuple):
 
     def read(self) -> Any:
         holder, name = self
+        if type(holder) is list:
+            return holder.copy()
         if name is not None:
             with contextlib.suppress(ValueError):  # A cell may be empty.
                 is_slot = isinstance(holder, CellType) or name in _slots_of(holder)
@@ -88,7 +91,8 @@ class Variables:
 
     def __init__(self, data: Any) -> None:
         self._changes: _Changes = {}
-        self._listers: list[Callable[[], Iterator[_Variable]]] = []
+        self._named: list[tuple[Any, Callable[[], Iterable[str]]]] = []
+        self._containers: dict[_Key, _Variable] = {}
         self._holders: dict[int, bool] = {}
         """Whether each lies in an object that has a state of its own."""
         while True:
@@ -97,7 +101,7 @@ class Variables:
             walk.finish()
             if not self._withdraw_others():  # Their values may have hidden some objects.
                 break
-            self._listers, self._holders = [], {}
+            self._named, self._containers, self._holders = [], {}, {}
         weakref.finalize(self, _withdraw_all, self._changes).atexit = False
 
     @property
@@ -113,10 +117,17 @@ class Variables:
             if key not in _shown:
                 change.variable.write(change.own)
                 _shown[key] = self._changes
-        before = self._read()
+        before, contents = (
+            self._read(),
+            [(x, x.read()) for key, x in self._containers.items() if key not in self._changes],
+        )
         try:
             yield
         finally:
+            for variable, old in contents:
+                if not variable.has(old):
+                    key = id(variable.holder), None
+                    self._changes[key], _shown[key] = _Change(variable, old, None), self._changes
             after = self._read()
             for key, (variable, _) in (before | after).items():
                 old, new = (each.get(key, (None, _ABSENT))[1] for each in (before, after))
@@ -131,8 +142,8 @@ class Variables:
         return bool(found)
 
     def _read(self) -> dict[_Key, tuple[_Variable, Any]]:
-        found = (((id(x.holder), x.name), x) for each in self._listers for x in each())
-        return {key: (x, x.read()) for key, x in found if x.name or key not in self._changes}
+        found = (_Variable(holder, name) for holder, names in self._named for name in names())
+        return {(id(x.holder), x.name): (x, x.read()) for x in found}
 
     def _look_into(self, walk: Walk, visit: Visit) -> None:
         thing, kind = visit.thing, type(visit.thing)
@@ -140,10 +151,13 @@ class Variables:
             return
         has_state = visit.context or hasattr(kind, "load_state_dict") or hasattr(kind, "set_state")
 
-        def follow(holder: Any, names: Callable[[], Any]) -> None:
+        def follow(holder: Any, names: Callable[[], Iterable[str]] | None = None) -> None:
             self._holders[id(holder)] = has_state and self._holders.get(id(holder), True)
-            self._listers.append(lambda: (_Variable(holder, name) for name in names()))
-            parts.extend(value for name in names() if name and (value := _Variable(holder, name).read()) is not _ABSENT)
+            if names:
+                self._named.append((holder, names))
+                parts.extend(_Variable(holder, name).read() for name in names())
+            else:
+                self._containers[id(holder), None] = _Variable(holder)
 
         parts: list[Any] = [*(delegates_of(thing) or {}).values()]
         if isinstance(thing, FunctionType):
@@ -161,19 +175,20 @@ class Variables:
         elif isinstance(thing, (*_CONTAINERS, tuple)):
             parts += thing.values() if isinstance(thing, dict) else thing
             if not isinstance(thing, tuple):
-                follow(thing, lambda: [None])
+                follow(thing)
         elif _is_array(thing):
             with contextlib.suppress(TypeError, RuntimeError):  # NumPy cannot show every tensor.
                 array = np.asarray(thing)
                 if array.size <= MOST_PARTS and array.flags.writeable and array.dtype.kind in "biuf":
-                    follow(thing, lambda: [None])
+                    follow(thing)
         elif is_users_class(kind):
             follow(thing, lambda: [*getattr(thing, "__dict__", ()), *_slots_of(thing)])
             parts.append(kind)
         elif kind.__module__.startswith(_WRAPPERS):
             parts += [x for each in getattr(thing, "__dict__", {}).values() for x in _unpacked(each)]
         for part in parts:
-            walk.reach(part, has_state)
+            if not isinstance(part, _LEAVES) and part is not _ABSENT:
+                walk.reach(part, has_state)
 
 
 _WRAPPERS = ("torch.utils.data", "torchdata.", "datasets.", "grain.", "accelerate.data_loader")
