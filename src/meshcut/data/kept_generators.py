@@ -19,6 +19,7 @@ from meshcut.support.objects import Visit, Walk, closure_of, names_in
 
 MOST_PARTS, _MOST_THINGS = 1000, 100_000
 """A container with more parts holds examples, and so does whatever lies beyond so many things."""
+_ATOMS = frozenset({int, float, bool, str, bytes, type(None), np.int32, np.int64, np.float32, np.float64})
 
 
 class _Access(NamedTuple):
@@ -71,7 +72,8 @@ def reached_from(owner: Any, is_wanted: Callable[[Any], object], closed: tuple[t
         elif seen < _MOST_THINGS and not isinstance(visit.thing, closed):
             for part in _parts_of(visit.thing):
                 seen += 1
-                walk.reach(part)
+                if type(part) not in _ATOMS:
+                    walk.reach(part)
 
     walk = Walk(look_into, nearest_first=True)
     walk.reach(owner)
