@@ -152,4 +152,12 @@ def leave_no_listeners_files() -> None:
                 self._listener._address = f"{os.path.realpath('/proc/self')}/fd/{os.open(path, os.O_PATH)}"
                 self._listener._unlink.cancel()
 
-    vars(connection)["Listener"] = Nameless
+    def client(address: Any, *arguments: Any, connect: Any = connection.Client, **options: Any) -> Any:
+        try:
+            return connect(address, *arguments, **options)
+        except (FileNotFoundError, PermissionError, ProcessLookupError) as error:  # The name has gone with its worker.
+            if str(address).startswith("/proc/"):
+                raise ConnectionRefusedError(errno.ECONNREFUSED, os.strerror(errno.ECONNREFUSED)) from error
+            raise
+
+    vars(connection).update(Listener=Nameless, Client=client)
