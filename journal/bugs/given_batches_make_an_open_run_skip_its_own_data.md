@@ -1,13 +1,13 @@
-# A given batch passed over one of the job's own, and no page said so
+# A given batch passed over one of the job's own
 
 **Found by** an independent test.
 
 **How it showed.** A loop that alternated its own batches with the job's saw half of the job's examples.
 
-**Cause.** Step n takes `batch(n - 1)`, for a feed as for a function, and the manual said "the job's next batch".
+**Cause.** Nobody reports a place for a given step, so the reader caught up over it, as it does over any batch that it has not made.
 
-**Fix.** Only the manual has changed. The reproduction asks that the feed wait instead, and still fails. That would part a feed's batch numbers from the steps, on which its schedules, the declared shapes, the loaders' reading ahead and the chains of stored runs all rest.
+**Fix.** A cursor lists the batches that take nothing (`Cursor.idle`). They keep their numbers, so schedules and declared shapes still go by the step. The present cursor needs one range, and the chain's first has them all, for the recheck. A commit of 0.3.0 has none, so its earlier batches are made again as they were.
 
-**Test.** `test_a_given_batch_uses_up_none` in `tests/known_issues/test_open_data_order.py`, an expected failure.
+**Test.** `tests/data/test_given_batches.py`, and `test_a_given_batch_uses_up_none` in `tests/api/test_open_data.py`.
 
-**Cost.** None.
+**Cost.** A few bytes in a commit for each range of given steps.
