@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import http.server
+import queue
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -59,3 +60,17 @@ def thread_pool():
     with ThreadPoolExecutor(2) as pool:
         pool.submit(int).result()
         yield lambda number: pool.submit(int, number).result()
+
+
+@contextlib.contextmanager
+def own_thread():
+    def echo():
+        for number in iter(requests.get, None):
+            answers.put(number)
+
+    requests, answers = queue.SimpleQueue(), queue.SimpleQueue()
+    threading.Thread(target=echo, daemon=True).start()
+    try:
+        yield lambda number: requests.put(number) or answers.get()
+    finally:
+        requests.put(None)

@@ -125,7 +125,11 @@ class Remote(torch.utils.data.Dataset):
         return self.rows[self.ask(index)]
 
 
-@pytest.mark.parametrize("client", [clients.http_connection, clients.plain_socket, clients.thread_pool])
+IS_REFUSED = pytest.mark.xfail(strict=True, raises=BadInput, reason="A fork lacks the job's threads.")
+CLIENTS = [clients.http_connection, clients.plain_socket, clients.thread_pool]
+
+
+@pytest.mark.parametrize("client", [*CLIENTS, pytest.param(clients.own_thread, marks=IS_REFUSED)])
 def test_its_data_may_use_a_client_that_the_job_has_opened(client):
     with client() as ask:
         trainer = plain(max_steps=3)
