@@ -62,7 +62,8 @@ def find_token_files(patterns: Patterns, dtype: Any) -> list[TokenFile]:
 
 
 def _find_on_disk(patterns: Iterable[str | os.PathLike[str]], declared: np.dtype[np.integer] | None) -> list[TokenFile]:
-    matches = [(text, _as_listed(matching_files(_declared(_completed(text))))) for text in map(os.fspath, patterns)]
+    texts = [os.fspath(pattern) for pattern in patterns]
+    matches = [(text, _as_listed(matching_files(_declared(_completed(text))))) for text in texts]
     present = {path for _, named in matches for path in named}
     files: list[TokenFile] = []
     for pattern, named in matches:
