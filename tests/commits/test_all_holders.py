@@ -123,3 +123,14 @@ def test_a_shard_with_no_good_copy_is_damaged(tmp_path):
 
     with pytest.raises(Damaged):
         restore_on_a_spare(tmp_path, spoil)
+
+
+@pytest.mark.parametrize("has_decayed", [False, True])
+def test_restored_blocks_are_stored_only_if_they_make_the_committed_file(tmp_path, has_decayed):
+    old, spare, blocks = Shards(tmp_path / "old"), Shards(tmp_path / "spare"), list(map(np.copy, BLOCKS))
+    checkpoint = Checkpoint(Commit.of(SAVE, [old.write(SCHEMA, SAVE, 0, BLOCKS), 1]), SCHEMA)
+    blocks[1][0, -1] += has_decayed
+    spare.put_restored(checkpoint, 0, blocks)
+    assert [path.read_bytes() for path in tmp_path.glob("spare/shards/*/*")] == (
+        [] if has_decayed else [old.path(SAVE, 0).read_bytes()]
+    )

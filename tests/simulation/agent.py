@@ -126,6 +126,8 @@ class AgentProcess(Process):
                 child.kill()
             case s.FreeSlots(file):
                 del self.slot_files[file]
+            case s.TimeCores():
+                self.later(1.0, self.feed, s.CoresTimed((1 - self.machine.stolen) / self.machine.slowness))
             case s.FreeCopies():
                 self.copy_files = {}
             case s.ServeSlots():

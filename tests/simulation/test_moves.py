@@ -128,6 +128,35 @@ def test_a_machine_that_is_still_slow_takes_over_only_from_a_far_slower_one(lose
     assert moved_hosts(world) == moved
 
 
+def test_a_machine_whose_cores_have_recovered_takes_over_again():
+    world = training(step_s=2.0)
+    world.machines["host1"].slowness = 2.0
+    run_until(world, "moved")
+    world.run(30)
+    world.machines["host1"].slowness = 1.0
+    world.run(REST_S)
+    world.machines["host2"].slowness = 2.0
+    world.run(60)
+    assert moved_hosts(world) == ["host1", "host2"] and hosts_at_work(world) == {"host0", "host1", "host3"}
+
+
+def test_a_spare_is_not_called_slow_for_its_healing():
+    world = with_large_state(send_s=0.0, hosts=5, commit_every=10, keep=4)
+    run_until(world, "commit", 4)
+    for machine in world.machines.values():
+        machine.send_s = 2.0
+    world.machines["host0"].power_off()
+    run_until(world, "resume")
+    world.run(1)
+    world.machines["host3"].slowness, began_at = 2.0, world.kernel.now
+    while not world.machines["host3"].agent.core._progress.is_healed:
+        world.run(0.1)
+    world.machines["host3"].slowness = 1.0
+    assert world.kernel.now - began_at > 20
+    world.run(30)
+    assert not world.events("slow") and not world.events("moved")
+
+
 def test_after_a_change_of_leader_a_lost_machine_is_replaced_by_the_spare_that_was_not_slow():
     world = training(hosts=5, num_coordinators=2)
     world.machines["host0"].slowness = 4.0

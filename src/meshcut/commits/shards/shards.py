@@ -312,6 +312,18 @@ class Shards:
         self.put(save, rank, Content(sum(array.nbytes for _, array in pieces), content))
         return checksum
 
+    def put_restored(self, checkpoint: Checkpoint, rank: int, blocks: Sequence[np.ndarray]) -> None:
+        """Saves a rank's shard of a commit if it is missing here and these blocks make that very file.
+
+        A shard that has just been restored from elsewhere then need not be fetched again. It may raise SaveFailed.
+        """
+        save, wanted = checkpoint.commit.save, checkpoint.commit.shards.get(rank)
+        if wanted and self.local_copy(save, rank).version() is None:
+            pieces, arrays = zip(*checkpoint.schema.cut(rank, blocks), strict=True)
+            checksum, content = shard_file.encode(pieces, arrays)
+            if checksum == wanted:
+                self.put(save, rank, Content(sum(array.nbytes for array in arrays), content))
+
     def write_reserve(self, save: Save, label: reserves.Label, blocks: Sequence[np.ndarray]) -> None:
         """Durably adds all of a rank's pieces to a save that is committed, or raises SaveFailed."""
         pieces, arrays = zip(*label.schema.cut(label.rank, blocks), strict=True)

@@ -205,6 +205,18 @@ class Snapshot:
         self._shards.restore(checkpoint, self._schema, rank, self.blocks, secret)
         self._holds, self._held_hash = (rank, checkpoint.commit.save), hash_blocks(self.blocks)
 
+    def put_restored(self, generation: int, rank: int, checkpoint: Checkpoint, on_done: Callable[[], None]) -> None:
+        """Starts putting what `read` has read on this machine's disk. If that fails, healing fetches the shard."""
+
+        def run() -> None:
+            with contextlib.suppress(Exception), transfers.watched(lambda: self._lease.holds(generation)):
+                self._shards.put_restored(checkpoint, rank, self.blocks)
+            self.in_use = False
+            on_done()
+
+        self.in_use = True
+        self._jobs.put(run)
+
     def rescue(self, rank: int, save: Save, slot: Slot) -> None:
         """Fills the blocks from a slot, or raises SlotLost. They then serve for the save that commits its step."""
         self.forget()

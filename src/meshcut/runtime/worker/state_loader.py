@@ -10,6 +10,7 @@ from meshcut import commits
 from meshcut.backends.executable import SAVED_PREFIX, Leaf
 from meshcut.backends.interface import Block, Device
 from meshcut.commits.disk import Disk
+from meshcut.commits.shards.all_holders import LEAST_SHARD_BYTES
 from meshcut.rpc import Secret
 from meshcut.runtime.config import Program
 from meshcut.runtime.protocol.messages import Slot
@@ -90,7 +91,16 @@ class StateLoader:
         if not self._snapshot.holds_intact(rank, latest.commit.save):
             with self._reading(generation):
                 self._snapshot.read(rank, latest, self._secret)
+            if self._is_worth_storing(rank, latest):
+                self._snapshot.put_restored(generation, rank, latest, self._agent_link.wake)
         self._state = [self._device.put(block) for block in self._snapshot.blocks]
+
+    def _is_worth_storing(self, rank: int, latest: commits.Checkpoint) -> bool:
+        """Returns whether the snapshot holds all of a large shard that belongs on this machine's own disk."""
+        if not latest.current or latest.schema != self._schema or latest.commit.bases:
+            return False
+        is_holder = bool(latest.current.machines[latest.current.position_of(rank)].domain)
+        return is_holder and sum(leaf.block_bytes for leaf in self._schema.leaves) >= LEAST_SHARD_BYTES
 
     def _adopt(self, generation: int, rank: int, saved: commits.Checkpoint, shards: commits.Shards) -> None:
         """Takes by name the leaves that a commit has, even another run's, and the rest from `init`."""

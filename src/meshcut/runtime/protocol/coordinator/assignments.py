@@ -133,7 +133,7 @@ class Assignments:
             kept=self._keeping.kept if status.slot_offer.known != common.kept_save else None,
             has_partner=member in self._keeping.partners.wards,
             fetch=fetch,
-            lag_s=member.lag_s,
+            slowness=member.slowness,
             preparation=self._moves.preparation_for(member) if lead.running else None,
             recheck=lead.rechecking.order_for(lead.now, status.agent, self.may_recheck(member)),
         )

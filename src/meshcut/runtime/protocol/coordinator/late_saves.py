@@ -35,6 +35,8 @@ class LateSaves:
         """The machines that have been named for this save."""
         self._named_before: set[str] = set()
         """Those that were late with the one before. They are not named again while that goes on."""
+        self._excused: set[Member] = set()
+        """Those that have had to heal during this save, or have been stuck and so are named for that."""
 
     def watch(self, now: float, state: GenerationState) -> None:
         """Records the events that are due. Call it at every tick of a running generation."""
@@ -44,7 +46,9 @@ class LateSaves:
         if self._save != (save := (state.generation, step, window.save_retries)):
             self._save, self._began_at, self._most_saved_at, self._has_said_so = save, now, math.inf, False
             self._named_before, self._named = self._named, set()
+            self._excused = set()
         saving = [one for one in working if all(report.step != step for report in one.status.saves)]
+        self._excused |= {one for one in saving if one.is_stuck or (state.start.placement and not one.status.is_healed)}
         waits = {one: wait for one in saving if (wait := one.status.slowdown) and wait.is_save}
         if len(saving) > max(len(working) / 2, 1):
             if waits and not self._has_said_so:
@@ -56,7 +60,7 @@ class LateSaves:
         for member in saving:
             if member in waits and waits[member].lasted_s >= LEAST_WAIT_S and late_s >= min(usual_s, Timing().slow_s):
                 self._name(member, str(waits[member]))
-            elif late_s >= max(usual_s, LEAST_LATE_S) and len(working) > 1 and _is_at_its_save(member, state):
+            elif late_s >= max(usual_s, LEAST_LATE_S) and len(working) > 1 and member not in self._excused:
                 lasted_s = now - self._began_at
                 self._name(member, f"saving step {step} has taken {lasted_s:.0f} s so far, against {usual_s:.0f} s")
 
@@ -67,8 +71,3 @@ class LateSaves:
             reason = f"it is slow to take copies, so on {sender} {reason}" if receiver else reason
             self._effects.append(Record("slow", {"host": name, "reason": reason}))
         self._named.add(name)
-
-
-def _is_at_its_save(member: Member, state: GenerationState) -> bool:
-    """One that is healing has more to do than the others, and one that is stuck is named for that."""
-    return (member.status.is_healed or not state.start.placement) and not member.status.slowdown

@@ -41,8 +41,8 @@ class Member:
     """The step of the latest commit when a spare last took over from it."""
     rests_until: float = float("-inf")
     """Until then it does not take over from a slow machine, because it was slow itself."""
-    judged_lag_s: float | None = None
-    """This leader's finding for `lag_s`, until the agent has repeated it."""
+    judged_slowness: float | None = None
+    """This leader's finding for `slowness`, until the agent has repeated it."""
     leaving_since: float = float("inf")
     barred_until: float | None = None
     """While this is set it gets no ranks, because it raised an error before it had finished any step."""
@@ -64,9 +64,14 @@ class Member:
         return Machine(self.status.machine, self.status.copy_address or Address(), self.ranks, domain)
 
     @property
-    def lag_s(self) -> float:
-        """What it added to a step when it was replaced for being slow, or 0 if it has kept up since."""
-        return self.status.lag_s if self.judged_lag_s is None else self.judged_lag_s
+    def slowness(self) -> float:
+        """How many times as long it made the steps when it was replaced for that, or 1 if it has kept up since."""
+        return self.status.slowness if self.judged_slowness is None else self.judged_slowness
+
+    @property
+    def expected_delay(self) -> float:
+        """The share of a usual step that it would add to each, as far as is known."""
+        return max(self.slowness / self.status.speedup - 1, 0.0) if self.slowness > 1 else 0.0
 
     @property
     def is_stuck(self) -> bool:
@@ -111,7 +116,8 @@ def have_room(spares: list[Member], members: list[Member]) -> bool:
 def standing(member: Member) -> tuple[float, ...]:
     """Returns how unfit a member is to take ranks."""
     is_useless = member.is_stuck or member.is_set_aside
-    return member.deprioritized, is_useless, member.lag_s, member.status.program is None, not member.is_available
+    is_loading = member.status.program is None
+    return member.deprioritized, is_useless, member.expected_delay, is_loading, not member.is_available
 
 
 def preference(member: Member) -> tuple[Any, ...]:

@@ -133,7 +133,7 @@ class Transitions:
         lead.commits.leave_to_successor()
         self._training.keeping.forget()
         for member in self._membership.members.values():
-            member.ranks, member.judged_lag_s = (), None
+            member.ranks, member.judged_slowness = (), None
 
     def _record(self, event: str, **fields: object) -> None:
         self._effects.append(s.Record(event, fields))

@@ -17,6 +17,7 @@ from meshcut.runtime.protocol.events.agent import (
     CoordinatorSaid,
     CopyCost,
     CopyFetched,
+    CoresTimed,
     Discard,
     FetchAdditionFor,
     FetchBases,
@@ -43,6 +44,7 @@ from meshcut.runtime.protocol.events.agent import (
     ServeSlots,
     SlotsServed,
     Spawn,
+    TimeCores,
     ToChild,
     ToCoordinator,
 )

@@ -122,6 +122,12 @@ class MachineProbed(Event, frozen=True):
     """A number that changes whenever a copy of a shard gets further."""
 
 
+class CoresTimed(Event, frozen=True):
+    """The answer to TimeCores. The rate can only be compared with others of the same machine."""
+
+    rate: float
+
+
 class SlotsServed(Event, frozen=True):
     """The answer to ServeSlots."""
 
@@ -234,6 +240,10 @@ class Probe(Effect, frozen=True):
     """Ask the kernel what a child's threads are doing. The answer is Probed."""
 
     child: int
+
+
+class TimeCores(Effect, frozen=True):
+    """Measure how fast the machine's cores are now. The answer is CoresTimed."""
 
 
 class HangUp(Effect, frozen=True):

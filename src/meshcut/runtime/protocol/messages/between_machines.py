@@ -107,8 +107,10 @@ class Status(Message, frozen=True, omit_defaults=True):
     log_extent: LogExtent = LogExtent()
     """How far the commit log is known to have come. It reveals a log that has lost entries."""
     slot_offer: SlotOffer = SlotOffer()
-    lag_s: float = 0.0
-    """The latest `Assignment.lag_s`."""
+    slowness: float = 1.0
+    """The latest `Assignment.slowness`."""
+    speedup: float = 1.0
+    """How many times as fast its cores have become since that was found."""
     prepared: tuple[int, int] | None = None
     """The serial of the last `Preparation` that it has carried out."""
     joined: int = 0
@@ -306,8 +308,8 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """Whether that is so of any machine's status. Whoever waits may be waiting for it, so no deadline runs."""
     is_restoring: bool = False
     """Whether workers are getting their state, so that healing and hand-overs should leave them the links and disks."""
-    lag_s: float = 0.0
-    """If it was replaced for being slow, what it added to a step then. The agent keeps this for the next leader."""
+    slowness: float = 1.0
+    """If it was replaced for being slow, how many times as long it made the steps. Agents keep it for later leaders."""
     preparation: Preparation | None = None
 
 
