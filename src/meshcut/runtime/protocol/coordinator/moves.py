@@ -42,6 +42,9 @@ class Price:
         """How long this generation's last pause had lasted when it was given up."""
         self._saves_s = deque[float](maxlen=2)
         self._longest_save_s = 0.0
+        self._usual_save_s: float | None = None
+        """How long the median machine took over the last save."""
+        self._awaits_most = False
         self._restart_s: float | None = None
         self._oldest: tuple[int, float] | None = None
         """The oldest open save, and since when it has had nothing else to wait for."""
@@ -67,19 +70,22 @@ class Price:
                 self._longest_save_s = max(self._longest_save_s, self._saves_s[-1])
             self._oldest = None
         if not self._oldest and is_healed and window.saves and window.saves[0] <= window.finished:
-            self._oldest = window.saves[0], now
+            self._oldest, self._awaits_most = (window.saves[0], now), True
+        if self._oldest and self._awaits_most and state.have_most_saved(self._oldest[0]):
+            self._usual_save_s, self._awaits_most = now - self._oldest[1], False
 
     def save_s(self, now: float) -> float:
         """Returns the time for a save: the quicker of the last two, since one stall says nothing of the next."""
         return max(min(self._saves_s, default=0.0), self.overrun_s, now - self._oldest[1] if self._oldest else 0.0)
 
     def total_s(self, now: float, needs_reserves: bool) -> float:
-        """Returns the price. Until a restart has been timed it counts as a save, which moves the same bytes.
+        """Returns the price. Until a restart has been timed, it counts as the median machine's part of a save.
 
         Reserves hold the whole state, as only the longest of the saves may have.
         """
         save_s = max(self.save_s(now), self._longest_save_s * needs_reserves)
-        return max(save_s + (save_s if self._restart_s is None else self._restart_s), SLOW_AFTER_S)
+        usual_s = save_s if needs_reserves or self._usual_save_s is None else self._usual_save_s
+        return max(save_s + (usual_s if self._restart_s is None else self._restart_s), SLOW_AFTER_S)
 
 
 class Moves:
