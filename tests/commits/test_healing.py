@@ -6,6 +6,7 @@ import threading
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from meshcut import rpc
 from meshcut.commits import CommitLog, CopyService, Save, Shards, read_saved, retries
@@ -15,6 +16,7 @@ from meshcut.commits.shards.shards import LocalCopy
 from meshcut.runtime.config import KeptCommit
 from meshcut.runtime.protocol import Timing
 from meshcut.runtime.protocol import events as s
+from meshcut.runtime.protocol.messages import Preparation
 from meshcut.runtime.services import healing
 from tests.commits.support import blocks_of, flip_byte, state_at
 from tests.commits.test_copies import SCHEMA, SECRET, Machines, on_machines
@@ -250,3 +252,12 @@ def test_a_save_looks_at_a_bounded_number_of_files():
     turns = [healer._due_shards() for _ in range(25)]
     assert decayed in turns[0] and all(len(turn) < 100 and (Save(1, 999), 0) in turn for turn in turns)
     assert {shard for turn in turns for shard in turn} == stored.keys()
+
+
+@on_machines
+async def test_a_spare_that_prepares_for_a_move_fetches_only_the_bases(machines, monkeypatch):
+    healer, (base, latest), _ = await two_commits(machines, monkeypatch)
+    shutil.rmtree(machines.shards[1].run_dir)
+    healer.retained = replace(machines.log.retained, latest_bases=(base,))
+    await healer.fetch_bases(s.FetchBases(Preparation((1, 1), machines.log.placement, ()), 0), SCHEMA)
+    assert [machines.holders(save, rank) for save in (base, latest) for rank in (0, 1)] == [[0, 1], [1, 2], [0], [2]]
