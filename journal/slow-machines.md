@@ -25,6 +25,8 @@ it computed for 50 ms a step against 32, and its rank moved after 17 s. A GPU ov
 
 ## When to move
 
+[The price of a move](moves.md) is now measured.
+
 A move costs a save and a restore, so we wait until the machine has cost about that much, as in ski rental. Evidence is added up as in a
 CUSUM test, so that one pause or one bad step is forgotten. The gain is judged against the slowest machine that would *stay*: in the
 traces, leaving out three slow machines took 2.60 s to only 1.94, because others were close behind.
