@@ -14,7 +14,7 @@ A key serves one request, and both ends know the length. So a record that is cha
 import secrets
 import socket
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Protocol
 
 import msgspec
 
@@ -29,12 +29,19 @@ _KEY_BYTES, _NONCE_BYTES, _TAG_BYTES = 32, 12, 16
 Key = Annotated[bytes, msgspec.Meta(min_length=_KEY_BYTES, max_length=_KEY_BYTES)]
 
 
+class Sender(Protocol):
+    """A socket, or what paces one."""
+
+    def sendall(self, data: memoryview, /) -> None:
+        """Sends all of the data, or raises OSError."""
+
+
 def new_key() -> bytes:
     """Returns the key for one request."""
     return secrets.token_bytes(_KEY_BYTES)
 
 
-def send(sock: socket.socket, key: bytes, parts: Iterable[memoryview]) -> None:
+def send(sock: Sender, key: bytes, parts: Iterable[memoryview]) -> None:
     """Sends the parts, or raises OSError. All but the last must be multiples of `RECORD_BYTES` long."""
     cipher, sealed = _cipher(key), memoryview(bytearray(RECORD_BYTES + _TAG_BYTES))
     records = (part[start : start + RECORD_BYTES] for part in parts for start in range(0, len(part), RECORD_BYTES))
@@ -58,7 +65,10 @@ class Receiver:
     def read_into(self, buffer: memoryview) -> None:
         """Fills the buffer with the next bytes, or raises OSError."""
         while buffer:
-            self._unread = self._unread or self._next_record()
+            if not self._unread and len(buffer) >= RECORD_BYTES:
+                buffer = buffer[len(self._next_record(buffer)) :]
+                continue
+            self._unread = self._unread or self._next_record(self._plain)
             count = min(len(buffer), len(self._unread))
             buffer[:count] = self._unread[:count]
             buffer, self._unread = buffer[count:], self._unread[count:]
@@ -67,10 +77,10 @@ class Receiver:
         """Closes the connection."""
         self._socket.close()
 
-    def _next_record(self) -> memoryview:
+    def _next_record(self, out: memoryview) -> memoryview:
         from cryptography.exceptions import InvalidTag
 
-        plain = self._plain[: max(self._length - self._records * RECORD_BYTES, 0)]
+        plain = out[: min(max(self._length - self._records * RECORD_BYTES, 0), RECORD_BYTES)]
         sealed = unfilled = self._sealed[: len(plain) + _TAG_BYTES]
         while unfilled:
             if not (count := self._socket.recv_into(unfilled)):

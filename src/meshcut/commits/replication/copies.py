@@ -17,12 +17,13 @@ import functools
 import socket
 import threading
 import weakref
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from meshcut import rpc
 from meshcut.commits import locks, ownership
+from meshcut.commits.disk import Bytes, Content
 from meshcut.commits.failures import (
     BadCopy,
     CopyRefused,
@@ -35,6 +36,7 @@ from meshcut.commits.failures import (
 from meshcut.commits.log.local_copy import GetLog, KeepLog, ShowLog
 from meshcut.commits.records import Checkpoint, Machine, Placement, Save
 from meshcut.commits.replication import streams
+from meshcut.commits.replication.placing import Placer
 from meshcut.commits.replication.relay import Relay
 from meshcut.commits.replication.sites import identify_directory
 from meshcut.commits.replication.surplus import Deletions, is_held_as_placed
@@ -61,7 +63,9 @@ from meshcut.commits.shards.reserves import FIRST_NUMBER
 from meshcut.commits.shards.shard_file import NO_FILE, SCRATCH_BYTES, ShardFile
 from meshcut.commits.shards.shards import Shards
 from meshcut.errors import MeshcutError
+from meshcut.rpc.pacer import Pacer
 from meshcut.system import transfers
+from meshcut.system.priority import stay_behind_steps
 from meshcut.system.threads import in_background
 
 PULL_THREADS = 4
@@ -69,11 +73,22 @@ PULL_THREADS = 4
 HEAL_THREADS = 8
 """Healing a long history mostly waits, for round trips and syncs, so it copies more shards at a time."""
 WORKING_EVERY_S = 0.5
-STAND_INS = 3
-"""This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
+MOST_OPEN_SAVES = 3
+"""A repeated copy leaves the room for this many saves, which is two slow ones and a stop's."""
 LEAVING_TOO = "it is leaving too"
 
 T = TypeVar("T")
+
+
+class Steps(NamedTuple):
+    """The training on a machine, to which its copies give way."""
+
+    are_running: Callable[[], bool]
+    niceness: int
+    """That of its workers, beside the agent's."""
+
+
+NO_STEPS = Steps(lambda: False, 0)
 
 
 class CopyService:
@@ -82,8 +97,11 @@ class CopyService:
     It runs on the agent's event loop, and does all disk work on threads so that heartbeats are never held up.
     """
 
-    def __init__(self, shards: Shards, secret: rpc.Secret, name: str) -> None:
+    def __init__(self, shards: Shards, secret: rpc.Secret, name: str, steps: Steps = NO_STEPS) -> None:
         self.name = name
+        self.placer = Placer(secret, name)
+        self.latest: Save | None = None
+        """The latest commit, as far as this machine has heard."""
         self.stored: dict[tuple[Save, int], str | None] = {}
         """The stamp of each shard, by save and rank, as of when it was written here or last read to its end."""
         self.decayed: list[tuple[Save, int]] = []
@@ -94,20 +112,29 @@ class CopyService:
         self._turns = weakref.WeakValueDictionary[tuple[Save, int], asyncio.Lock]()
         """Healing and a hand-over often want the same shard at once. They take turns, so that only one fetches it."""
         self._deletions = Deletions()
+        self._begun: dict[tuple[Save, int, int], asyncio.Task[str]] = {}
+        self._copied_bytes: dict[tuple[Save, int], int] = {}
+        """How far each shard has come that is being fetched."""
+        self._repeats: dict[tuple[Save, int], int] = {}
+        """The size of each repeated copy of an open save that has been given room here."""
+        self._pacer = Pacer(steps.are_running)
+        self._stay_behind = functools.partial(stay_behind_steps, steps.niceness)
         self._shards = shards
         self._secret = secret
         # These are separate pools, because pulls wait for other machines' reads and would otherwise deadlock.
         self._reading = ThreadPoolExecutor(PULL_THREADS, "serve-shards")
-        self._pulling = ThreadPoolExecutor(PULL_THREADS, "pull-shards")
-        self._healing = ThreadPoolExecutor(HEAL_THREADS, "heal-shards")
+        self._pulling = ThreadPoolExecutor(PULL_THREADS, "pull-shards", self._stay_behind)
+        self._healing = ThreadPoolExecutor(HEAL_THREADS, "heal-shards", self._stay_behind)
         self._streams = weakref.WeakSet[socket.socket]()
         self._relay = Relay(secret)
         self._server: rpc.Server
 
     @classmethod
-    async def start(cls, shards: Shards, secret: rpc.Secret, name: str, address: rpc.Address) -> "CopyService":
+    async def start(
+        cls, shards: Shards, secret: rpc.Secret, name: str, address: rpc.Address, steps: Steps = NO_STEPS
+    ) -> "CopyService":
         """Starts a service that listens at `address`. `name` is this machine's name in a `Placement`."""
-        service = cls(shards, secret, name)
+        service = cls(shards, secret, name, steps)
         service._server = await rpc.listen(address, secret, peers.Request, service._serve)
         return service
 
@@ -124,6 +151,7 @@ class CopyService:
         """Stops listening, and drops the work that has not begun."""
         self._server.close()
         self._relay.close()
+        self.stop_copying()
         for connection in list(self._streams):
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
@@ -134,20 +162,39 @@ class CopyService:
         """Returns a pool of connections to other machines, for several calls of `heal`."""
         return contextlib.closing(PeersPool(self._secret))
 
+    def begin_copying(self, placement: Placement, save: Save, checksums: Mapping[int, int]) -> None:
+        """Starts on some of the shards that `replicate` will be given, since they are written before the others."""
+        here = next(machine for machine in placement.machines if machine.name == self.name)
+        for rank, checksum in checksums.items():
+            if checksum != NO_FILE and (save, rank, checksum) not in self._begun:
+                copying = self._copy_out(placement, Pull(save, rank, checksum, here, self._run))
+                self._begun[save, rank, checksum] = asyncio.create_task(copying)
+
+    def stop_copying(self) -> None:
+        """Leaves the copies that have been begun, and that `replicate` has not been called for."""
+        while self._begun:
+            self._begun.popitem()[1].cancel()
+
     async def replicate(self, placement: Placement, save: Save, checksums: Mapping[int, int]) -> None:
         """Has other machines copy these local shards, and returns once each is synced in enough failure domains.
 
         It raises SaveFailed if a shard cannot be given all its copies.
         """
-        here = next(machine for machine in placement.machines if machine.name == self.name)
-        pulls = [
-            Pull(save, rank, checksum, here, self._run) for rank, checksum in checksums.items() if checksum != NO_FILE
-        ]
-        self.stored |= await self._read(lambda: {(save, pull.rank): self._stamp(save, pull.rank) for pull in pulls})
-        self._checksums |= {(save, pull.rank): pull.checksum for pull in pulls}
-        problems = await asyncio.gather(*(self._replicate_shard(placement, pull, [here]) for pull in pulls))
-        if any(problems):
+        self.begin_copying(placement, save, checksums)
+        copying = [self._begun.pop((save, *shard)) for shard in checksums.items() if shard[1] != NO_FILE]
+        if any(problems := await asyncio.gather(*copying)):
             raise SaveFailed(next(filter(None, problems)))
+
+    async def _copy_out(self, placement: Placement, pull: Pull) -> str:
+        def look() -> tuple[str | None, int]:
+            with contextlib.suppress(BadCopy):
+                return self._stamp(*shard), self._shards.local_copy(*shard).size()
+            return None, 0
+
+        shard = pull.save, pull.rank
+        self.stored[shard], size = await self._read(look)
+        self._checksums[shard] = pull.checksum
+        return await self.placer.place(placement, pull, [pull.source], size)
 
     async def heal(self, checkpoint: Checkpoint, pool: PeersPool, trusts_stamps: bool = False) -> list[str]:
         """Fetches the shards of a commit that belong on this machine and are missing or damaged.
@@ -282,9 +329,7 @@ class CopyService:
         if not (intact := await self._with_peers(pool, find_intact)):
             return "No intact copy was found for another machine to take."
         pull = Pull(commit.save, rank, commit.shards[rank], intact[0], self._run)
-        return await self._replicate_shard(
-            placement, pull, [working[one.name] for one in intact if one.name in working]
-        )
+        return await self.placer.place(placement, pull, [working[one.name] for one in intact if one.name in working])
 
     def _repair(self, checkpoint: Checkpoint, rank: int, others: Peers) -> str:
         """Fetches a shard unless the local copy is intact. Returns "", or a message if no copy anywhere is.
@@ -330,43 +375,6 @@ class CopyService:
         )
         self.stored[save, rank], self._checksums[save, rank] = stamp, checksum
 
-    async def _replicate_shard(self, placement: Placement, pull: Pull, holders: Collection[Machine]) -> str:
-        """Gets a shard that `holders` have its other copies, and returns an error message or "" on success.
-
-        A machine that cannot take a copy, because its disk is full for instance, is replaced by the next in the ring.
-        """
-        domains, problems = {machine.domain for machine in holders} - {""}, []
-        untried = [one for one in placement.ring(pull.rank) if one.name != self.name and one.domain]
-
-        async def place_one() -> bool:
-            for _ in range(1 + STAND_INS):
-                if (machine := next((one for one in untried if one.domain not in domains), None)) is None:
-                    break
-                untried.remove(machine)
-                domains.add(machine.domain)
-                try:
-                    await self._ask_to_pull(machine, pull)
-                    return True
-                except (BadCopy, OSError) as problem:
-                    problems.append(f"{machine.name}: {str(problem) or 'no answer'}")
-                    domains.remove(machine.domain)
-            return False
-
-        await asyncio.gather(*(place_one() for _ in range(placement.copies - len(domains))))
-        if len(domains) >= placement.copies:
-            return ""
-        why = "; ".join(problems[:3]) or "no machine is in another"
-        found = f"{len(domains)} of {placement.copies} failure domains"
-        return f"Shard {pull.rank} of step {pull.save.step} is in {found} ({why})."
-
-    async def _ask_to_pull(self, machine: Machine, pull: Pull) -> None:
-        channel = await rpc.connect(machine.address, self._secret, peers.Reply, peers.SILENCE_S)
-        with contextlib.closing(channel):
-            channel.send(pull)
-            while isinstance(reply := await asyncio.wait_for(channel.receive(), peers.SILENCE_S), Working):
-                pass
-            peers.expect(reply, Done)
-
     async def _serve(self, channel: rpc.Channel) -> None:
         with contextlib.ExitStack() as stack:
             pin = None
@@ -381,6 +389,8 @@ class CopyService:
                             return self._send_stream(channel.detach(), request)
                         case Pull() if request.run != self._run:
                             raise BadCopy("it does not work for this run")
+                        case Pull() if request.repeated_bytes and not await self._admit_repeat(request):
+                            raise BadCopy("it has no room to spare")
                         case Pull():
                             await self._pull(channel, request)
                         case peers.GetRelayed():
@@ -441,7 +451,21 @@ class CopyService:
         """Answers on a thread of its own, since a receiver that is paused must not hold up the others."""
         self._streams.add(connection)
         copy = self._shards.local_copy(request.save, request.rank)
-        in_background(functools.partial(streams.send, connection, request, copy), "send-shard")
+
+        def send() -> None:
+            self._stay_behind()
+            streams.send(connection, request, copy, self._pacer)
+
+        in_background(send, "send-shard")
+
+    async def _admit_repeat(self, pull: Pull) -> bool:
+        """Gives a repeated copy its room, unless fewer saves would then fit than the leader may have admitted."""
+        spare_bytes = await self._read(self._shards.spare_bytes, latest := self.latest, MOST_OPEN_SAVES)
+        self._repeats = {shard: size for shard, size in self._repeats.items() if latest and shard[0] > latest}
+        wanted = self._repeats | {(pull.save, pull.rank): pull.repeated_bytes}
+        if has_room := sum(wanted.values()) <= spare_bytes:
+            self._repeats = wanted
+        return has_room
 
     async def _pull(self, channel: rpc.Channel, pull: Pull) -> None:
         def copy() -> str:
@@ -457,7 +481,7 @@ class CopyService:
             if channel.closed:
                 copying.cancel()
                 return
-            channel.send(Working())
+            channel.send(Working(self._copied_bytes.get((pull.save, pull.rank), 0)))
         problem = LEAVING_TOO if pull.is_hand_over and self.is_leaving else copying.result()
         channel.send(Refusal(problem) if problem else Done())
 
@@ -473,26 +497,26 @@ class CopyService:
                     self._verify_own(*shard, pull.checksum)
                 self._shards.sync(pull.save)  # Healing may have put the file there a moment ago.
                 return ""
-        return self._fetch(*shard, pull.checksum, [RemoteCopy(others, pull.source, *shard, pull.run)])
-
-    def _fetch(self, save: Save, rank: int, checksum: int, sources: Iterable[RemoteCopy]) -> str:
-        """Copies a shard from the first source that is intact, and returns an error message or "" on success."""
-        problems = []
-        for source in sources:
-            try:
-                with_retries(functools.partial(self._copy, save, rank, checksum, source), _is_unreadable)
-                return ""
-            except BadCopy as fault:
-                problems.append(f"{source.place} {fault}")
-            except rpc.ChannelClosed as fault:
-                problems.append(str(fault))
-            except SaveFailed as failure:
-                return str(failure)
-        return "; ".join(problems[:5]) or "no other machine is known"
+        source = RemoteCopy(others, pull.source, *shard, pull.run)
+        try:
+            with_retries(functools.partial(self._copy, *shard, pull.checksum, source), _is_unreadable)
+            return ""
+        except BadCopy as fault:
+            return f"{source.place} {fault}"
+        except (rpc.ChannelClosed, SaveFailed) as failure:
+            return str(failure)
 
     def _copy(self, save: Save, rank: int, checksum: int, source: RemoteCopy) -> None:
-        with streams.verified_content(source, checksum) as content:
-            self._shards.put(save, rank, content)
+        def counted(parts: Iterable[Bytes]) -> Iterator[Bytes]:
+            for part in parts:
+                yield part
+                self._copied_bytes[save, rank] = self._copied_bytes.get((save, rank), 0) + len(part)
+
+        try:
+            with streams.verified_content(source, checksum) as content:
+                self._shards.put(save, rank, Content(content.size, counted(content)))
+        finally:
+            self._copied_bytes.pop((save, rank), None)
         self.stored[save, rank], self._checksums[save, rank] = self._stamp(save, rank), checksum
 
 

@@ -17,6 +17,7 @@ from meshcut.commits.failures import BadCopy
 from meshcut.commits.shards.peers import GetStream, Peers, RemoteCopy
 from meshcut.commits.shards.shard_file import SCRATCH_BYTES, ReadAhead, ShardFile, Source
 from meshcut.rpc import Secret, bulk
+from meshcut.rpc.pacer import Pacer
 from meshcut.system import transfers
 
 MIN_STREAM_BYTES = 1 << 23
@@ -28,7 +29,7 @@ SEND_PATIENCE_S = 120.0
 T = TypeVar("T")
 
 
-def send(sock: socket.socket, request: GetStream, source: Source) -> None:
+def send(sock: socket.socket, request: GetStream, source: Source, pacer: Pacer) -> None:
     """Answers a request, and closes the connection. After any failure it only hangs up, and the receiver asks why."""
 
     def batches() -> Iterator[memoryview]:
@@ -39,7 +40,8 @@ def send(sock: socket.socket, request: GetStream, source: Source) -> None:
 
     with sock, contextlib.suppress(OSError, BadCopy), contextlib.closing(_one_ahead(batches())) as parts:
         sock.settimeout(SEND_PATIENCE_S)
-        bulk.send(sock, request.key, parts)
+        with pacer.paced(sock) as sender:
+            bulk.send(sender, request.key, parts)
 
 
 @contextlib.contextmanager

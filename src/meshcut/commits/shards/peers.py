@@ -74,6 +74,8 @@ class Pull(msgspec.Struct, tag=True):
     run: str = ""
     is_hand_over: bool = False
     """Whether the machine is asked as an heir. Then an intact copy that it has will do, unless it is leaving too."""
+    repeated_bytes: Count = 0
+    """The shard's size, if a slow machine has been asked already. Then it may take no room that a save could need."""
 
 
 class PinSaves(msgspec.Struct, tag=True):
@@ -111,6 +113,8 @@ class Size(msgspec.Struct, tag=True):
 
 class Working(msgspec.Struct, tag=True):
     """A heartbeat that says that a `Pull` is still in progress."""
+
+    copied_bytes: Count = 0
 
 
 class Done(msgspec.Struct, tag=True):

@@ -84,6 +84,8 @@ class ShardWriter:
         self._report_damage = on_damage
         self.has_lost_base = False
         """Whether the latest `write` has found the only copy of a base damaged."""
+        self.take_turn: Callable[[int], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
+        """It is entered around the writing of a file, and is given its size."""
         self.resumed, self._last_written = resumed, Written(shard_file.NO_FILE, ())
         self._is_base_awaited = False
         """Whether the last try was written without a base on the local disk, for the agent to fetch."""
@@ -140,7 +142,8 @@ class ShardWriter:
         self._own = None
         if self._needs_spare:
             self._shards.write_spare(self.schema, save, self.rank, blocks, self._unchanged)
-        checksum = self._shards.write(self.schema, save, self.rank, blocks, self._unchanged)
+        with self.take_turn(sum(array.nbytes for piece, array in pieces if piece.name not in self._unchanged)):
+            checksum = self._shards.write(self.schema, save, self.rank, blocks, self._unchanged)
         self._is_base_awaited = lacks_base
         if checksum != shard_file.NO_FILE:
             written = {name: value for name, value in hashes.items() if name not in self._unchanged}

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import functools
+import math
 import os
 import re
 import time
@@ -280,6 +281,17 @@ class Shards:
             if (free := self.store.free_bytes()) is not None:
                 return (free + open_bytes) // size if latest and (size := self._size_of(latest)) else least_known
         return None
+
+    def spare_bytes(self, latest: Save | None, most_saves: int) -> float:
+        """Returns what is left beside the kept commits once as many saves as fit, up to `most_saves`, have their room."""
+        with contextlib.suppress(OSError):
+            if latest and (size := self._size_of(latest)):
+                open_bytes = sum(self._size_of(save) for save in self.saves() if save > latest)
+                if (free := self.store.free_bytes()) is None:
+                    return math.inf
+                if saves := min((free + open_bytes) // size, most_saves):
+                    return free + open_bytes - saves * size
+        return 0
 
     def room_for_a_new_run(self) -> int | None:
         """Returns the bytes that saves can take if none here is committed, or None if that is not known."""

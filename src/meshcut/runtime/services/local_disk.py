@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import functools
 import math
+import os
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -23,6 +25,7 @@ from meshcut.commits import (
 )
 from meshcut.commits.failures import BadCopy, CopyRefused, WrongDirectory
 from meshcut.commits.locks import allow_pins
+from meshcut.commits.replication.copies import Steps
 from meshcut.commits.replication.noted_address import remember_address, remembered_address
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
@@ -39,8 +42,9 @@ from meshcut.runtime.services.event_loop import EventLoop
 from meshcut.runtime.services.hand_over import hand_over_all, has_saves
 from meshcut.runtime.services.healing import Healer
 from meshcut.runtime.services.room import LocalRoom
+from meshcut.system.priority import workers_niceness
 
-Update = s.Replicate | s.CallOff | s.Heal | s.FetchBases | s.Collect | s.Discard | s.MeasureRoom
+Update = s.BeginCopies | s.Replicate | s.CallOff | s.Heal | s.FetchBases | s.Collect | s.Discard | s.MeasureRoom
 DiskEffect = Update | s.HandOver
 
 
@@ -48,8 +52,15 @@ class LocalDisk:
     """Carries out an `Agent`'s effects on its disk, and feeds the results to `service`."""
 
     def __init__(
-        self, setup: AgentSetup, network: Network, shards: Shards, service: EventLoop, asker: CommitsAsker
+        self,
+        setup: AgentSetup,
+        network: Network,
+        shards: Shards,
+        service: EventLoop,
+        asker: CommitsAsker,
+        is_stepping: Callable[[], bool],
     ) -> None:
+        self._steps = Steps(is_stepping, workers_niceness(setup.slots / len(os.sched_getaffinity(0))))
         self._asker = asker
         self.is_serving = asyncio.Event()
         self._setup, self._network, self._shards, self._service = setup, network, shards, service
@@ -108,7 +119,7 @@ class LocalDisk:
             await asyncio.to_thread(allow_pins, self._shards.run_dir)
             if owner := self._shards.owner:
                 await asyncio.to_thread(self._shards.log_copy.enroll, owner.run, setup.machine)
-        start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
+        start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine, steps=self._steps)
         noted = None
         with contextlib.suppress(BadInput):  # The log may go on naming the last port, and `meshcut serve` needs that.
             noted = await asyncio.to_thread(remembered_address, setup.run_dir)
@@ -116,6 +127,7 @@ class LocalDisk:
                 self._copies = await start(rpc.Address(self._network.bind, noted.port))
         self._copies = self._copies or await listen_somewhere(self._network, start)
         self._copies.is_leaving = self._handing_over is not None
+        self._copies.placer.on_slow = lambda name: self._service.feed(s.ReceiverLate(name))
         self._healer = Healer(self._copies, self._shards, self._fetch_commits, setup.timing)
         self._own_room = LocalRoom(self._copies, self._shards, self._cleanup_thread, self._asker.fetch, self._service)
         self._service.spawn(self._healer.keep_trying())
@@ -145,8 +157,12 @@ class LocalDisk:
             case s.Replicate(placement, save, checksums) if self._copies:
                 self._copying = asyncio.create_task(self._copies.replicate(placement, save, checksums))
                 self._service.spawn(self._replicate(healer, effect, self._copying))
-            case s.CallOff() if self._copying:
-                self._copying.cancel()
+            case s.BeginCopies(placement, save, checksums) if self._copies:
+                self._copies.begin_copying(placement, save, checksums)
+            case s.CallOff() if self._copies:
+                self._copies.stop_copying()
+                if self._copying:
+                    self._copying.cancel()
             case s.MeasureRoom():
                 room.take(effect, Machine(self._setup.machine, self._address, ()))
             case s.Heal():
@@ -158,8 +174,8 @@ class LocalDisk:
                     self._healing.cancel()
                 self._placement = preparation.placement
                 self._healing = self._service.spawn(self._fetch_bases(healer, effect))
-            case s.Collect(retained):
-                healer.retained = retained
+            case s.Collect(retained) if self._copies:
+                healer.retained, self._copies.latest = retained, retained.latest
                 self._cleanup_thread.submit(self._shards.collect, retained)
             case s.Discard(save):
                 self._cleanup_thread.submit(self._shards.discard, save)

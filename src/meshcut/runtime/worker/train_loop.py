@@ -42,12 +42,11 @@ from meshcut.runtime.worker.set_batches import EvaluationGivenUp, SetBatches
 from meshcut.runtime.worker.slots import SlotWriter, Stopwatch, hash_blocks
 from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.runtime.worker.state_loader import StateLoader
+from meshcut.runtime.worker.write_turns import WriteTurns
 from meshcut.system import processes
+from meshcut.system.priority import workers_niceness
 
 logger = logging.getLogger(__name__)
-
-CROWDED_NICENESS = 10
-"""Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
 
 Turn = Literal["save", "step", "again"] | m.Confirm | m.Returned
 
@@ -73,6 +72,8 @@ class Worker(Participant):
         agent_link.saver = self._watchdog = WriterWatchdog(timer, setup.timing.heartbeat_s)
         self._shards = storage.shards(timer.disk)
         self._snapshot = Snapshot(schema, self._shards, self._recorder, self._saved, self._watchdog, agent_link.lease)
+        cores = round(setup.slots / setup.workers_per_core)
+        self._turns = WriteTurns(setup.cores_path, setup.slots, cores, self._watchdog.wait_until)
         self._loader = StateLoader(
             agent_link, device, program, schema, self._snapshot, self._shards, timer.disk, setup.secret
         )
@@ -101,6 +102,8 @@ class Worker(Participant):
         logger.info("Worker %d has its state in generation %d.", rank, generation)
         self._snapshot.prepare()
         writer = ShardWriter(self._shards, self._schema, rank, start.checkpoint, self._may_be_base, self._report_damage)
+        if start.placement and start.placement.copies > 1:
+            writer.take_turn = partial(self._turns.taken, is_wanted=partial(self._agent_link.lease.holds, generation))
         self._repeater = self._begin_repeating(generation, join, batches)
         step = start.step
         reserved = None  # The commit that may have been given reserves for a restart.
@@ -369,8 +372,7 @@ def _open_when_possible(agent_link: AgentLink, setup: ChildSetup) -> Device:
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs a worker in a process that the fork server has just made."""
     agent_link = AgentLink(sock, setup)
-    if setup.workers_per_core > 1:
-        os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
+    os.nice(workers_niceness(setup.workers_per_core))  # This affects only this thread and those that it starts later.
     try:
         agent_link.device = device = _open_when_possible(agent_link, setup)
         agent_link.next_request()  # The first is a Load.

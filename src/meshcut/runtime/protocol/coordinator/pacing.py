@@ -25,6 +25,7 @@ import math
 from collections import deque
 
 from meshcut.runtime.protocol.coordinator.repeating import Repeating
+from meshcut.runtime.protocol.coordinator.save_cost import SaveCost
 from meshcut.runtime.protocol.messages import Grant
 
 MIN_STEPS_AHEAD = 2
@@ -60,7 +61,8 @@ class CheckpointInterval:
 
     def __init__(self, now: float) -> None:
         self.cost_s = 0.005
-        """The time that the last save took from training."""
+        """The most that the last save can have taken from training, by the machines' account."""
+        self.measured_cost = SaveCost()
         self.duration_s = 0.0
         """The time from the end of the last saved step to its commit."""
         self._busy_s: deque[float] = deque([0.0], maxlen=2)
@@ -105,8 +107,9 @@ class CheckpointInterval:
         the range that this leaves, the interval is as short as is affordable. It also leaves the disk time to finish,
         judged by the quicker of the last two saves, because one stall says nothing about the next save.
         """
-        shortest_s, longest_s = (math.sqrt(2 * self.cost_s * uptime_s) for uptime_s in self._uptimes_s(now))
-        chosen_s = min(max(self.cost_s / self.AFFORDABLE_SHARE, shortest_s), longest_s)
+        cost_s = self.measured_cost.within(self.cost_s)
+        shortest_s, longest_s = (math.sqrt(2 * cost_s * uptime_s) for uptime_s in self._uptimes_s(now))
+        chosen_s = min(max(cost_s / self.AFFORDABLE_SHARE, shortest_s), longest_s)
         return max(chosen_s, 1.5 * min(self._busy_s), self.SHORTEST_S)
 
     def steps_between_keeps(self, now: float) -> float:
@@ -217,6 +220,9 @@ class StepWindow:
         """The uncommitted step from which the window began, if it did."""
         self._finished_at: float | None = None
         self._save_began_at: dict[int, float] = {}
+        self._beside: int | None = None
+        """The newest save that was open when a step last finished."""
+        interval.measured_cost.forget_steps()
 
     @property
     def grant(self) -> Grant:
@@ -306,8 +312,11 @@ class StepWindow:
 
     def finish(self, now: float, step: int) -> None:
         """Notes that every worker has finished the steps up to this one."""
+        beside = max((save for save in self.saves if save < step), default=self._beside)
         if self._finished_at is not None:
             self._interval.time_step((now - self._finished_at) / (step - self.finished))
+            self._interval.measured_cost.time_steps(step - self.finished, now - self._finished_at, beside)
+        self._beside = max((save for save in self.saves if save <= step), default=None)
         self._save_began_at |= {save: now for save in self.saves if self.finished < save <= step}
         self.finished, self._finished_at = step, now
 
@@ -378,9 +387,10 @@ class StepWindow:
     def _is_worth_saving(self, now: float, step: int) -> bool:
         """Returns whether this step ends nearer to when the next save is due than the step after it would.
 
-        A new leader has measured no save, and would otherwise ask for one that has to wait for the rescue's.
+        None is while a slow save is open. The workers might have to wait for their snapshots, and it would be no sooner
+        committed than one that begins afterwards.
         """
-        if self._began_with in self.saves:
+        if self._began_with in self.saves or (self.saves and self._interval.max_open_saves == MAX_OPEN_SAVES):
             return False
         since_s = (step - self._last_save + 0.5) * self._interval.step_s
         return self._every is None and since_s >= self._interval.interval_s(now)

@@ -1,0 +1,210 @@
+"""Gets one shard its copies: from its partners, or from stand-ins where a partner refuses or is slow.
+
+A sender cannot tell a slow partner from its own slow link. So when copies are far slower than they have been, it tries
+one of them on a stand-in too, and compares the rates. If the partner is the slow one, every shard that it has yet to
+take is repeated, on several stand-ins, and whichever machine is done first keeps the copy (journal/copies-give-way.md).
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator
+
+from msgspec.structs import replace
+
+from meshcut import rpc
+from meshcut.commits.failures import BadCopy
+from meshcut.commits.records import Machine, Placement
+from meshcut.commits.replication.streams import BATCH_BYTES, MIN_STREAM_BYTES
+from meshcut.commits.shards import peers
+from meshcut.commits.shards.peers import Done, Pull, Working
+
+STAND_INS = 3
+"""This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
+JUDGE_EVERY_S, TRIAL_S, LOOK_EVERY_S = 2.0, 1.5, 0.1
+SUSPECT_SHARE = 0.4
+"""Copies that have less than this share of their best rate get a trial."""
+CLEAR_LEAD = 1.5
+"""A stand-in proves the partner slow if it takes one shard this many times as fast as the partner took all."""
+
+
+class Pace:
+    """How fast one partner takes this machine's shards."""
+
+    def __init__(self) -> None:
+        self.is_slow = False
+        """Whether a stand-in has proved faster, and the partner has not been the first to finish since."""
+        self._best = self._rate = 0.0
+        self._is_suspect = False
+        self._copies, self._bytes, self._since = 0, 0, 0.0
+
+    @contextlib.contextmanager
+    def timing(self, clock: Callable[[], float] = time.monotonic) -> Iterator[None]:
+        """Counts the block as time in which the partner has a shard to take."""
+        if not self._copies:
+            self._bytes, self._since = 0, clock()
+        self._copies += 1
+        try:
+            yield
+        finally:
+            self._copies -= 1
+            if not self._copies and (rate := self._bytes / max(clock() - self._since, 1e-6)) > SUSPECT_SHARE * self._best:
+                self._best, self.is_slow = max(self._best, rate), False
+
+    def add(self, count: int) -> None:
+        """Notes that the partner has taken more bytes."""
+        self._bytes += count
+
+    def begin_trial(self, now: float) -> bool:
+        """Returns whether a trial is due. If so no other is, until `end_trial`."""
+        if self._is_suspect or now - self._since < JUDGE_EVERY_S:
+            return False
+        self._rate, self._bytes, self._since = self._bytes / (now - self._since), 0, now
+        self._is_suspect = not self._best or self._rate < SUSPECT_SHARE * self._best
+        if not self._is_suspect:
+            self._best = max(self._best, self._rate)
+        return self._is_suspect
+
+    def end_trial(self, now: float, stand_in_rate: float | None) -> None:
+        """Takes the stand-in's rate, if it has given one. If that is no better, this is the best that can be had."""
+        self._is_suspect, self._bytes, self._since = False, 0, now
+        if stand_in_rate is not None:
+            self.is_slow = stand_in_rate > CLEAR_LEAD * (self._rate + BATCH_BYTES / JUDGE_EVERY_S)
+            self._best = max(self._best, stand_in_rate) if self.is_slow else max(self._rate, 1.0)
+
+
+class _Asking:
+    """A request to one machine for a copy. The task returns "" once that is made, or else why it is not."""
+
+    def __init__(self, secret: rpc.Secret, machine: Machine, pull: Pull, size: int, pace: Pace) -> None:
+        self.machine, self.began_at, self.copied_bytes = machine, time.monotonic(), 0
+        self._pace = pace
+        self.task = asyncio.create_task(self._ask(secret, pull, size))
+
+    @property
+    def has_copy(self) -> bool:
+        return self.task.done() and not self.task.result()
+
+    async def _ask(self, secret: rpc.Secret, pull: Pull, size: int) -> str:
+        try:
+            with self._pace.timing():
+                channel = await rpc.connect(self.machine.address, secret, peers.Reply, peers.SILENCE_S)
+                with contextlib.closing(channel):
+                    channel.send(pull)
+                    while isinstance(reply := await asyncio.wait_for(channel.receive(), peers.SILENCE_S), Working):
+                        self._note(reply.copied_bytes)
+                    peers.expect(reply, Done)
+                    self._note(size)
+                    return ""
+        except (BadCopy, OSError) as problem:
+            return f"{self.machine.name}: {str(problem) or 'no answer'}"
+
+    def _note(self, copied_bytes: int) -> None:
+        self._pace.add(max(copied_bytes - self.copied_bytes, 0))
+        self.copied_bytes = copied_bytes
+
+
+class Placer:
+    """Asks other machines for the copies of the machine `name`."""
+
+    def __init__(self, secret: rpc.Secret, name: str) -> None:
+        self.on_slow: Callable[[str], None] = lambda _: None
+        """It is given the name of a partner that has proved slow and is waited for, and "" once that is over."""
+        self._secret, self._name = secret, name
+        self._paces: defaultdict[str, Pace] = defaultdict(Pace)
+        self._awaited: list[str] = []
+
+    async def place(self, placement: Placement, pull: Pull, holders: Collection[Machine], size: int = 0) -> str:
+        """Gets a shard that `holders` have its other copies, and returns an error message or "" on success.
+
+        A machine that cannot take a copy, because its disk is full for instance, is replaced by the next in the ring.
+        Only a large shard, of a known `size`, is ever repeated.
+        """
+        domains, problems = {machine.domain for machine in holders} - {""}, list[str]()
+        untried = [one for one in placement.ring(pull.rank) if one.name != self._name and one.domain]
+
+        async def place_one() -> None:
+            for _ in range(1 + STAND_INS):
+                if (machine := next((one for one in untried if one.domain not in domains), None)) is None:
+                    return
+                untried.remove(machine)
+                taken = {machine.domain}
+                domains.update(taken)
+
+                def choose_stand_in(taken: set[str] = taken) -> Machine | None:
+                    if not (free := [one for one in untried if one.domain not in domains - taken][:STAND_INS]):
+                        return None
+                    taken.add((chosen := free[pull.rank % len(free)]).domain)
+                    domains.update(taken)
+                    return chosen
+
+                first = await self._copy(machine, pull, size, choose_stand_in)
+                domains.difference_update(taken - {first.machine.domain} if first.has_copy else taken)
+                if first.has_copy:
+                    return
+                problems.append(first.task.result())
+
+        await asyncio.gather(*(place_one() for _ in range(placement.copies - len(domains))))
+        if len(domains) >= placement.copies:
+            return ""
+        why = "; ".join(problems[:3]) or "no machine is in another"
+        found = f"{len(domains)} of {placement.copies} failure domains"
+        return f"Shard {pull.rank} of step {pull.save.step} is in {found} ({why})."
+
+    async def _copy(self, partner: Machine, pull: Pull, size: int, choose: Callable[[], Machine | None]) -> _Asking:
+        """Returns the request that has made the copy, or else the partner's, which has failed."""
+        pace, is_large = self._paces[partner.name], size >= MIN_STREAM_BYTES
+        own = _Asking(self._secret, partner, pull, size, pace if is_large else Pace())
+        try:
+            while is_large and not (await asyncio.wait([own.task], timeout=LOOK_EVERY_S))[0]:
+                if not (pace.is_slow or pace.begin_trial(time.monotonic())):
+                    continue
+                if (stand_in := choose()) is None:
+                    pace.end_trial(time.monotonic(), None)
+                    break
+                repeat = _Asking(self._secret, stand_in, replace(pull, repeated_bytes=size), size, Pace())
+                try:
+                    await self._race(pace, own, repeat)
+                    if repeat.has_copy and not own.has_copy:
+                        return repeat
+                finally:
+                    repeat.task.cancel()
+                if repeat.task.done():
+                    break
+            with self._waiting_for(partner) if pace.is_slow else contextlib.nullcontext():
+                await asyncio.wait([own.task])
+            return own
+        finally:
+            own.task.cancel()
+
+    @contextlib.contextmanager
+    def _waiting_for(self, slow: Machine) -> Iterator[None]:
+        self._awaited.append(slow.name)
+        self.on_slow(self._awaited[0])
+        try:
+            yield
+        finally:
+            self._awaited.remove(slow.name)
+            self.on_slow(self._awaited[0] if self._awaited else "")
+
+    async def _race(self, pace: Pace, own: _Asking, repeat: _Asking) -> None:
+        """Returns once either has the copy, the stand-in has failed, or it has proved no faster in its trial."""
+
+        async def run(seconds: float) -> None:
+            while not (own.has_copy or repeat.task.done()) and (left_s := repeat.began_at + seconds - time.monotonic()) > 0:
+                pending = [each.task for each in (own, repeat) if not each.task.done()]
+                await asyncio.wait(pending, timeout=min(left_s, TRIAL_S), return_when=asyncio.FIRST_COMPLETED)
+
+        if not pace.is_slow:
+            rate = None
+            try:
+                await run(TRIAL_S)
+                if repeat.has_copy or not (repeat.task.done() or own.task.done()):
+                    rate = repeat.copied_bytes / (time.monotonic() - repeat.began_at)
+            finally:
+                pace.end_trial(time.monotonic(), rate)
+        if pace.is_slow:
+            await run(math.inf)
+            pace.is_slow &= not own.has_copy
