@@ -50,7 +50,10 @@ class Pace:
             yield
         finally:
             self._copies -= 1
-            if not self._copies and (rate := self._bytes / max(clock() - self._since, 1e-6)) > SUSPECT_SHARE * self._best:
+            if (
+                not self._copies
+                and (rate := self._bytes / max(clock() - self._since, 1e-6)) > SUSPECT_SHARE * self._best
+            ):
                 self._best, self.is_slow = max(self._best, rate), False
 
     def add(self, count: int) -> None:
@@ -193,7 +196,10 @@ class Placer:
         """Returns once either has the copy, the stand-in has failed, or it has proved no faster in its trial."""
 
         async def run(seconds: float) -> None:
-            while not (own.has_copy or repeat.task.done()) and (left_s := repeat.began_at + seconds - time.monotonic()) > 0:
+            while (
+                not (own.has_copy or repeat.task.done())
+                and (left_s := repeat.began_at + seconds - time.monotonic()) > 0
+            ):
                 pending = [each.task for each in (own, repeat) if not each.task.done()]
                 await asyncio.wait(pending, timeout=min(left_s, TRIAL_S), return_when=asyncio.FIRST_COMPLETED)
 

@@ -29,6 +29,8 @@ LEAST_COST_SHARE = 0.15
 """However slow the search for NaNs has seemed, a fill is taken to add this share of its own time to a step."""
 LARGE_SLOT_BYTES = 16 << 20
 """A smaller slot gets its memory so quickly that no thread is started for that."""
+HUGE_SLOT_BYTES = 64 << 20
+"""No step waits for the memory of a larger one, which a virtual machine may take seconds to provide."""
 
 
 class SlotLost(Exception):
@@ -79,6 +81,10 @@ class SlotWriter:
         is_idle = all(each.done() for each in self._preparing)
         if is_idle and index not in self._allocated and self._slot_bytes >= LARGE_SLOT_BYTES:
             self._preparing = [in_background(partial(self._allocate, index), "allocate-slot")]
+
+    def is_long_in_coming(self) -> bool:
+        """Returns whether `allocate` would have to wait for much memory."""
+        return self._slot_bytes >= HUGE_SLOT_BYTES and not all(each.done() for each in self._preparing)
 
     def allocate(self, index: int) -> None:
         """Gives a slot its memory unless it has that, or raises OSError if the machine is short of any."""

@@ -163,7 +163,7 @@ class Worker(Participant):
     def _scan_state(self, generation: int, step: int, nans: NanCounter) -> m.NanChanges:
         """Counts NaNs, and fills a slot if the lease names one. A step is kept only if every worker reports that."""
         index = self._agent_link.lease.slot_for(generation, step)
-        if index is None or not self._slots:
+        if index is None or not self._slots or self._slots.is_long_in_coming():
             return nans.changes(self._state)
         try:
             with self._recorder.span("snapshot", step):
