@@ -283,14 +283,15 @@ class Shards:
         return None
 
     def spare_bytes(self, latest: Save | None, most_saves: int) -> float:
-        """Returns what is left beside the kept commits once as many saves as fit, up to `most_saves`, have their room."""
+        """Returns what is left beside the kept commits once those saves that fit, up to `most_saves`, have room."""
         with contextlib.suppress(OSError):
-            if latest and (size := self._size_of(latest)):
-                open_bytes = sum(self._size_of(save) for save in self.saves() if save > latest)
-                if (free := self.store.free_bytes()) is None:
-                    return math.inf
-                if saves := min((free + open_bytes) // size, most_saves):
-                    return free + open_bytes - saves * size
+            open_bytes = sum(self._size_of(save) for save in self.saves() if not latest or save > latest)
+            if (free := self.store.free_bytes()) is None:
+                return math.inf
+            if not latest:  # The first save is written alone, and its copies may have yet to come.
+                return free - 2 * open_bytes if open_bytes else 0
+            if (size := self._size_of(latest)) and (saves := min((free + open_bytes) // size, most_saves)):
+                return free + open_bytes - saves * size
         return 0
 
     def room_for_a_new_run(self) -> int | None:
