@@ -40,15 +40,19 @@ SPARE_PORTS = 4
 """The --ports must be this many more than the workers, or one would go without."""
 
 
+def slots_that_fit(bundle: Bundle, workers: int, room_bytes: int) -> int:
+    """Returns how many slots for each worker the machine has the memory for."""
+    left_bytes = room_bytes - OTHER_BYTES - workers * bundle.process_bytes
+    return min(max(SLOTS * left_bytes // (workers * bundle.slot_bytes), 0), SLOTS) if bundle.slot_bytes else 0
+
+
 def expected_fill_s(program: Program, workers: int, room_bytes: int) -> float | None:
     """Returns about what filling a slot adds to a step, or None if the plan or the machine has no room for slots.
 
     A scratch run commits nothing, and so needs none.
     """
     bundle = program.bundle
-    if not (bundle.slot_bytes and program.uses_slots) or program.inspection:
-        return None
-    if workers * (bundle.process_bytes + bundle.slot_bytes) + OTHER_BYTES > room_bytes:
+    if not (program.uses_slots and slots_that_fit(bundle, workers, room_bytes)) or program.inspection:
         return None
     return sum(leaf.block_bytes / FILL_BYTES_PER_S + FILL_S_PER_LEAF for leaf in bundle.state)
 

@@ -2,6 +2,10 @@
 
 messages/slots.py explains the whole. The labels are here and not in the files, and a slot loses its label before any
 worker may write to it again. So a label never describes a slot that is half written.
+
+The exception is a machine with the memory for only one slot. That keeps its label until a worker has filled it again,
+since it would otherwise be of no use for as long as steps are granted ahead. A fault during the fill leaves a slot that
+fails its hash, and the run goes on from its latest commit.
 """
 
 import statistics
@@ -49,13 +53,15 @@ class MachineSlots:
         self._idle_cores: deque[float] = deque([0.0], maxlen=20)
         self._labels: dict[Save, _Label] = {}
         self._ranks: tuple[int, ...] = ()
+        self._count = m.SLOTS
         self._owners: dict[int, _Owner] = {}
         self._fill_s: deque[float] = deque(maxlen=3)
         """The last few times that filling took. It is empty if the machine has no slots."""
 
-    def reset(self, expected_fill_s: float | None, copy_cost: s.CopyCost | None) -> None:
-        """Takes another program. Without an estimate, that has no slots on this machine."""
+    def reset(self, expected_fill_s: float | None, copy_cost: s.CopyCost | None, count: int = m.SLOTS) -> None:
+        """Takes another program, with room for `count` slots for each worker. Without an estimate, it has none."""
         self.forget()
+        self._count = count
         self._fill_s.clear()
         self._fill_s.extend(() if expected_fill_s is None else [expected_fill_s])
         self._copy_cost = None if expected_fill_s is None else copy_cost
@@ -147,7 +153,8 @@ class MachineSlots:
         self._labels = {save: label for save, label in self._labels.items() if save in needed}
         # Until a rescue is committed, a paused worker's file takes the memory that its successor's would.
         if self._fill_s and not progress.is_rescuing:
-            free = sorted(set(range(m.SLOTS)) - {label.index for label in self._labels.values()})
+            taken = (label for save, label in self._labels.items() if self._count > 1 or save in wanted)
+            free = sorted(set(range(self._count)) - {label.index for label in taken})
             waiting = [save for save in wanted if save not in self._labels and save.step > progress.finished]
             self._labels |= {save: _Label(index) for save, index in zip(waiting, free, strict=False)}
         return tuple((save.step, self._labels[save].index) for save in wanted if save in self._labels)
@@ -157,6 +164,7 @@ class MachineSlots:
         label = self._labels.get(Save(report.generation, report.step))
         if label is None or label.index != report.index:
             return
+        self._labels = {save: one for save, one in self._labels.items() if one is label or one.index != label.index}
         label.filled[rank] = m.Slot(self._owners[child].file, report.index, report.hash)
         label.fill_s = max(label.fill_s, report.took_s)
         if len(label.filled) == len(self._ranks):

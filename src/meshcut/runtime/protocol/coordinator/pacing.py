@@ -130,8 +130,8 @@ class CheckpointInterval:
         return 1 if self.has_long_steps else TIME_AHEAD_S / self.step_s
 
     def is_worth_a_commit(self, steps: int) -> bool:
-        """Returns whether to commit this many kept steps, and not run them again. A window of steps runs meanwhile."""
-        return (steps + MIN_STEPS_AHEAD) * self.step_s + self.SHORTEST_S >= min(self._busy_s)
+        """Returns whether to commit this many kept steps, and not run them again. Later steps run meanwhile."""
+        return (steps + MAX_STEPS_AHEAD) * self.step_s + self.SHORTEST_S >= min(self._busy_s)
 
     def _uptimes_s(self, now: float) -> tuple[float, float]:
         seen_s = (now - self._began_at) / (1 + self.failures)
@@ -219,6 +219,7 @@ class StepWindow:
         self._began_with: int | None = None
         """The uncommitted step from which the window began, if it did."""
         self._finished_at: float | None = None
+        self._opened_at = math.inf
         self._save_began_at: dict[int, float] = {}
         self._beside: int | None = None
         """The newest save that was open when a step last finished."""
@@ -338,20 +339,25 @@ class StepWindow:
         elif self._healing_since is None:
             self._healing_since = now
 
-    def extend(self, now: float, batches_until: int, may_end_soon: bool = False) -> bool:
+    def extend(self, now: float, batches_until: int, may_end_soon: bool = False, computed: int = 0) -> bool:
         """Grants more steps, up to `batches_until`, once half of the last grant is used. Returns whether it did.
 
         If the generation may end soon, long steps are granted one by one, since each that is granted has to be run.
+        `computed` is the last step that the workers have run, if its report waits for the commit of a rescue.
         """
-        ahead = min(self._interval.steps_ahead, batches_until - self.finished)
+        self._opened_at = min(self._opened_at, now)
+        reached = self.finished
+        if self._began_with in self.saves and now - self._opened_at >= SLOW_SAVE_S:
+            reached = min(max(computed, reached), reached + MAX_STEPS_AHEAD)
+        ahead = min(self._interval.steps_ahead, batches_until - reached)
         if may_end_soon and self._interval.step_s > TIME_AHEAD_S:
             ahead = min(ahead, 1)
         if self._granted_retries < self.save_retries:
             return False  # Workers that went on could no longer save the step again.
-        if self._is_closed or self.run_until - self.finished > ahead // 2:
+        if self._is_closed or self.run_until - reached > ahead // 2:
             return False
         before, between_keeps = self.run_until, self._interval.steps_between_keeps(now)
-        for step in range(before + 1, min(self.finished + ahead, self.last_step) + 1):
+        for step in range(before + 1, min(reached + ahead, self.last_step) + 1):
             if step - 1 in self._wanted and step - 1 in self.saves:
                 break  # This step is expected to fail, which would abandon the save before it.
             has_room = len(self.saves) < self._interval.max_open_saves
