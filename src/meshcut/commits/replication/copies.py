@@ -19,7 +19,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from meshcut import rpc
 from meshcut.commits import locks, ownership
@@ -39,6 +39,7 @@ from meshcut.commits.replication import streams
 from meshcut.commits.replication.placing import Placer
 from meshcut.commits.replication.relay import Relay
 from meshcut.commits.replication.sites import identify_directory
+from meshcut.commits.replication.streams import NO_STEPS, Steps
 from meshcut.commits.replication.surplus import Deletions, is_held_as_placed
 from meshcut.commits.retries import with_retries
 from meshcut.commits.shards import peers
@@ -65,7 +66,6 @@ from meshcut.commits.shards.shards import Shards
 from meshcut.errors import MeshcutError
 from meshcut.rpc.pacer import Pacer
 from meshcut.system import transfers
-from meshcut.system.priority import stay_behind_steps
 from meshcut.system.threads import in_background
 
 PULL_THREADS = 4
@@ -80,22 +80,13 @@ LEAVING_TOO = "it is leaving too"
 T = TypeVar("T")
 
 
-class Steps(NamedTuple):
-    """The training on a machine, to which its copies give way."""
-
-    are_running: Callable[[], bool]
-    niceness: int
-    """That of its workers, beside the agent's."""
-
-
-NO_STEPS = Steps(lambda: False, 0)
-
-
 class CopyService:
     """Serves one machine's shards to the others, and fetches the copies that this machine should keep.
 
     It runs on the agent's event loop, and does all disk work on threads so that heartbeats are never held up.
     """
+
+    _steps = NO_STEPS
 
     def __init__(self, shards: Shards, secret: rpc.Secret, name: str, steps: Steps = NO_STEPS) -> None:
         self.name = name
@@ -117,14 +108,13 @@ class CopyService:
         """How far each shard has come that is being fetched."""
         self._repeats: dict[tuple[Save, int], int] = {}
         """The size of each repeated copy of an open save that has been given room here."""
-        self._pacer = Pacer(steps.are_running)
-        self._stay_behind = functools.partial(stay_behind_steps, steps.niceness)
+        self._steps, self._pacer = steps, Pacer(steps.are_running)
         self._shards = shards
         self._secret = secret
         # These are separate pools, because pulls wait for other machines' reads and would otherwise deadlock.
         self._reading = ThreadPoolExecutor(PULL_THREADS, "serve-shards")
-        self._pulling = ThreadPoolExecutor(PULL_THREADS, "pull-shards", self._stay_behind)
-        self._healing = ThreadPoolExecutor(HEAL_THREADS, "heal-shards", self._stay_behind)
+        self._pulling = ThreadPoolExecutor(PULL_THREADS, "pull-shards")
+        self._healing = ThreadPoolExecutor(HEAL_THREADS, "heal-shards")
         self._streams = weakref.WeakSet[socket.socket]()
         self._relay = Relay(secret)
         self._server: rpc.Server
@@ -453,7 +443,7 @@ class CopyService:
         copy = self._shards.local_copy(request.save, request.rank)
 
         def send() -> None:
-            self._stay_behind()
+            self._steps.give_way()
             streams.send(connection, request, copy, self._pacer)
 
         in_background(send, "send-shard")
@@ -513,7 +503,7 @@ class CopyService:
                 self._copied_bytes[save, rank] = self._copied_bytes.get((save, rank), 0) + len(part)
 
         try:
-            with streams.verified_content(source, checksum) as content:
+            with streams.verified_content(source, checksum, self._steps) as content:
                 self._shards.put(save, rank, Content(content.size, counted(content)))
         finally:
             self._copied_bytes.pop((save, rank), None)

@@ -25,8 +25,8 @@ from meshcut.commits import (
 )
 from meshcut.commits.failures import BadCopy, CopyRefused, WrongDirectory
 from meshcut.commits.locks import allow_pins
-from meshcut.commits.replication.copies import Steps
 from meshcut.commits.replication.noted_address import remember_address, remembered_address
+from meshcut.commits.replication.streams import Steps
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
     AgentSetup,
