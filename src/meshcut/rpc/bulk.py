@@ -12,6 +12,7 @@ A key serves one request, and both ends know the length. So a record that is cha
 """
 
 import secrets
+import select
 import socket
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated, Protocol
@@ -19,13 +20,12 @@ from typing import TYPE_CHECKING, Annotated, Protocol
 import msgspec
 
 from meshcut.rpc.frames import ChannelClosed
-from meshcut.rpc.tcp import unread_bytes
 
 if TYPE_CHECKING:
     from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 RECORD_BYTES = 1 << 20
-_LEAST_WAKEUP_BYTES, _WAKEUP_BYTES = 1 << 12, RECORD_BYTES // 2
+_LEAST_GATHERED_BYTES, _GATHER_MS = 1 << 17, 50
 _KEY_BYTES, _NONCE_BYTES, _TAG_BYTES = 32, 12, 16
 
 Key = Annotated[bytes, msgspec.Meta(min_length=_KEY_BYTES, max_length=_KEY_BYTES)]
@@ -60,7 +60,6 @@ class Receiver:
         self._cipher = _cipher(key)
         self._length = length
         self._records = 0
-        self._low_water, self._wakes_seldom = 1, True
         self._sealed = memoryview(bytearray(RECORD_BYTES + _TAG_BYTES))
         self._plain = memoryview(bytearray(RECORD_BYTES))
         self._unread = self._plain[:0]
@@ -86,7 +85,9 @@ class Receiver:
         plain = out[: min(max(self._length - self._records * RECORD_BYTES, 0), RECORD_BYTES)]
         sealed = unfilled = self._sealed[: len(plain) + _TAG_BYTES]
         while unfilled:
-            if not (count := self._receive(unfilled)):
+            if len(unfilled) >= _LEAST_GATHERED_BYTES:
+                self._gather(len(unfilled))
+            if not (count := self._socket.recv_into(unfilled)):
                 raise ChannelClosed("the peer hung up")
             unfilled = unfilled[count:]
         try:
@@ -96,19 +97,12 @@ class Receiver:
         self._records += 1
         return plain
 
-    def _receive(self, buffer: memoryview) -> int:
-        """Sleeps until much of the buffer can be filled. A wakeup for each packet would cost more than the cipher."""
-        wanted = min(len(buffer), _WAKEUP_BYTES) if self._wakes_seldom and len(buffer) >= _LEAST_WAKEUP_BYTES else 1
-        if wanted != self._low_water:
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, wanted)
-            self._low_water = wanted
-        try:
-            return self._socket.recv_into(buffer)
-        except TimeoutError:
-            if not unread_bytes(self._socket):
-                raise
-        self._wakes_seldom = False  # The link is slow, and not silent.
-        return self._receive(buffer)
+    def _gather(self, size: int) -> None:
+        """Sleeps briefly until this much has arrived. A wakeup for each packet would cost more than the cipher."""
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
+        (poll := select.poll()).register(self._socket, select.POLLIN)
+        poll.poll(_GATHER_MS)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
 
 def _cipher(key: bytes) -> "AESGCM":
