@@ -21,6 +21,8 @@ class MachineSaves:
         self._effects = effects
         self._leader = 0
         self._measured_for: object = None
+        self._begun: int | None = None
+        """The step of a save that some workers are still writing, while the others' shards are being copied."""
 
     def begin(self, now: float, progress: MachineProgress, leader: int, retained: Retained | None) -> None:
         """Takes a generation that the machine has just joined, under this coordinator."""
@@ -35,6 +37,8 @@ class MachineSaves:
     def follow(self, now: float, progress: MachineProgress, retained: Retained | None) -> None:
         """Takes a new grant: it leaves the saves that have failed elsewhere, and has a changed room measured."""
         self._measure_room(now, progress, retained)
+        if self._begun in progress.grant.failed_saves:
+            self._leave_begun()
         for position, step in enumerate(list(progress.copying)):
             if step in progress.grant.failed_saves and progress.is_copying and not position:
                 self._effects.append(s.CallOff())
@@ -43,12 +47,16 @@ class MachineSaves:
 
     def end(self, progress: MachineProgress) -> None:
         """Leaves the copying of a generation that has been aborted."""
+        self._leave_begun()
         if progress.is_copying:
             self._effects.append(s.CallOff())
 
     def written(self, now: float, progress: MachineProgress, own: m.SaveReport) -> bool:
         """Takes a worker's report, and returns whether the leader has to hear of it."""
+        if own.error and own.step == self._begun:
+            self._leave_begun()
         if (report := progress.written(own)) is None:
+            self._begin_copies(progress, own)
             return bool(own.error)
         is_disk_shared = progress.start.placement is None
         if report.step in progress.grant.failed_saves and not (report.error or is_disk_shared):
@@ -57,7 +65,7 @@ class MachineSaves:
             # A shared disk that is full is no fault of this machine's, even if it is the only one that writes.
             self._finish(now, progress, report, bool(report.error) and not (report.is_disk_full and is_disk_shared))
             return True
-        progress.copying[report.step] = report
+        progress.copying[report.step], self._begun = report, None
         if len(progress.copying) == 1:
             self._copy_oldest(progress)
         return False
@@ -92,6 +100,19 @@ class MachineSaves:
         if not report.is_called_off:
             self.failed = (self.failed[0] if self.failed else now, now) if is_own_fault else None
         progress.saves[report.step] = report
+
+    def _begin_copies(self, progress: MachineProgress, own: m.SaveReport) -> None:
+        """Has one worker's shard copied while the others are written, unless an earlier save needs the link."""
+        is_next = progress.is_healed and not progress.copying and own.step == progress.oldest_unwritten
+        has_failed = own.step in (*progress.failed_saves, *progress.grant.failed_saves)
+        if progress.start.placement and is_next and not has_failed:
+            self._begun, save = own.step, Save(progress.generation, own.step)
+            self._effects.append(s.BeginCopies(progress.start.placement, save, own.checksums))
+
+    def _leave_begun(self) -> None:
+        if self._begun is not None:
+            self._begun = None
+            self._effects.append(s.CallOff())
 
     def _copy_oldest(self, progress: MachineProgress) -> None:
         """Starts copying the oldest save. Copying several at once would make the first commit as late as the last."""

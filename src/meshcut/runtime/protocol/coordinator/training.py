@@ -227,7 +227,7 @@ class Training:
         self.keeping.review(now, window.finished)
         window.note_healing(now, bool(config.copies) and not is_healed)
         had_skipped_save = window.has_skipped_save
-        if window.extend(now, state.batches_until, may_end_soon=self.moves.is_near):
+        if window.extend(now, state.batches_until, self.moves.is_near, state.computed):
             commits.discard_failed_save(state)
             self._admit_saves(now, state)
             yield Tell.WORKING

@@ -7,6 +7,7 @@ from meshcut.commits import Checkpoint, Placement, Retained, Save
 from meshcut.rpc import Address
 from meshcut.runtime.protocol.events.common import Effect, Event
 from meshcut.runtime.protocol.messages import (
+    SLOTS,
     STEP_DEADLINE_S,
     Fault,
     FetchCopy,
@@ -72,6 +73,8 @@ class ProgramFetched(Event, frozen=True):
     copy_cost: CopyCost | None = None
     """It is None if this machine is to hold no copies of another's slots."""
     free_bytes: int | None = None
+    slots: int = SLOTS
+    """How many slots for each worker this machine has the memory for, if it is to have any."""
 
 
 class ChildStarted(Event, frozen=True):
