@@ -1,6 +1,7 @@
 """Copies that begin before a machine's save is whole, and those that are repeated because a partner is slow."""
 
 import asyncio
+import contextlib
 import threading
 
 import pytest
@@ -81,6 +82,8 @@ async def test_a_slow_partners_copy_goes_to_a_stand_in_of_another_domain(machine
         assert machines.holders(SAVE, 0) == [0, 3] and not told
     finally:
         is_released.set()
+    await machines.services[0].placer._outrun[0].task
+    assert machines.holders(SAVE, 0) == [0, 1, 3]
 
 
 @on_machines
@@ -88,21 +91,34 @@ async def test_a_repeated_copy_takes_no_room_from_a_save_and_the_slow_partner_is
     give_room(machines, monkeypatch, saves=2.5)
     _, is_released = hold_up_writes(machines, monkeypatch, 1)
     told, sender = judge_at_once(machines, monkeypatch), machines.services[0]
+    monkeypatch.setattr(sender.placer, "leave_outrun", lambda: None)
     sender.placer._paces["m1"].is_slow = True
     sender.placer.on_slow = lambda name: (told.append(name), is_released.set())
     await sender.replicate(machines.log.placement, SAVE, write(machines, SAVE))
     assert machines.holders(SAVE, 0) == [0, 1] and told == ["m1", ""]
 
 
-def test_a_senders_own_slow_link_blames_nobody_and_gets_one_trial():
+@pytest.mark.parametrize(
+    ("copies", "before", "meanwhile", "stand_in", "is_slow"),
+    [
+        (8, 60, 60, 55, True),
+        (1, 2.5, 2.5, 50, True),
+        (8, 60, 30, 30, False),  # The sender's own link is the limit.
+        (8, 170, 220, 55, False),  # Each connection is limited by its window.
+        (1, 55, 55, 55, False),
+    ],
+)
+def test_a_partner_is_slow_only_if_a_stand_in_is_faster_and_adds_to_the_rate(
+    copies, before, meanwhile, stand_in, is_slow
+):
     pace = Pace()
-    with pace.timing(lambda: 0.0):
-        pace.add(200e6)
+    with contextlib.ExitStack() as stack:
+        for _ in range(copies):
+            stack.enter_context(pace.timing(lambda: 0.0))
+        pace.add(2e6 * before)
         assert not pace.begin_trial(1.0) and pace.begin_trial(2.0) and not pace.begin_trial(9.0)
-        pace.end_trial(10.0, stand_in_rate=60e6)
-        pace.add(200e6)
-        assert not pace.is_slow and not pace.begin_trial(12.0)
-        pace.add(20e6)
-        assert pace.begin_trial(14.0)
-        pace.end_trial(15.0, stand_in_rate=90e6)
-        assert pace.is_slow
+        pace.add(2e6 * meanwhile)
+        pace.end_trial(4.0, 1e6 * stand_in)
+        assert pace.is_slow == is_slow
+        pace.add(2e6 * before)
+        assert not pace.begin_trial(6.0) and pace.begin_trial(8.0)

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import random
 import subprocess
 import sys
@@ -18,7 +19,7 @@ from meshcut.system.processes import MemoryFile
 
 def train(step_s, noise_s, bound_s, save_s, slowed_by):
     """Returns the interval and its cost after 20 minutes of steps that take `slowed_by` as long beside a save."""
-    window, draw = StepWindow(None, 10**9, None, interval := CheckpointInterval(0.0)), random.Random(1)
+    window, draw = StepWindow(None, 10**9, None, interval := CheckpointInterval(0.0), may_skip=True), random.Random(1)
     now, began_at = 0.0, None
     while now < 1200:
         window.extend(now, window.last_step)
@@ -43,6 +44,40 @@ def test_a_save_that_does_slow_the_steps_is_priced_in_full():
 
 def test_a_cost_that_is_lost_in_the_steps_noise_is_taken_to_be_its_bound():
     assert train(2.0, 0.5, bound_s=0.03, save_s=0.3, slowed_by=1.1)[1] == 0.03
+
+
+def play_slow_saves(every, keep_every, step_s, save_s):
+    """Returns the steps that are saved among 300, and the time for which steps wait for a grant."""
+    window = StepWindow(None, 300, every, CheckpointInterval(0.0), keep_every, may_skip=True)
+    now, waited_s, ends_at, saved = 0.0, 0.0, {}, []
+    while window.finished < 300:
+        for step in [step for step in window.saves if ends_at.get(step, math.inf) <= now]:
+            window.settle(ends_at[step], step)
+        window.extend(now, 300)
+        if window.finished == window.run_until:
+            now, waited_s = now + 0.05, waited_s + 0.05
+            continue
+        window.finish(now := now + step_s, step := window.finished + 1)
+        if step in window.saves:
+            ends_at[step] = max([now, *ends_at.values()]) + save_s
+            saved.append(step)
+    return saved, waited_s
+
+
+def test_a_large_save_that_would_hold_up_the_steps_is_left_out_unless_it_is_to_be_kept():
+    saved, waited_s = play_slow_saves(every=10, keep_every=None, step_s=0.3, save_s=10.0)
+    assert waited_s == 0 and 6 <= len(saved) <= 9 and all(step % 10 == 0 for step in saved)
+    assert set(play_slow_saves(every=10, keep_every=20, step_s=0.3, save_s=10.0)[0]) >= set(range(20, 301, 20))
+
+
+@pytest.mark.parametrize(("every", "step_s", "save_s"), [(1, 5.0, 3.0), (10, 0.3, 2.5), (1, 0.05, 0.3)])
+def test_no_save_is_left_out_that_ends_in_time_or_is_brief(every, step_s, save_s):
+    assert play_slow_saves(every, None, step_s, save_s)[0] == list(range(every, 301, every))
+
+
+def test_a_large_runs_first_automatic_save_is_made_alone():
+    first, second, *_ = play_slow_saves(every=None, keep_every=None, step_s=2.3, save_s=20.0)[0]
+    assert (second - first) * 2.3 > 20
 
 
 HOLD_BOTH_TURNS = (

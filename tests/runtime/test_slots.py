@@ -24,7 +24,13 @@ from meshcut.runtime.config import Network
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.messages import FetchCopy, Slot, SlotCopy
 from meshcut.runtime.services.children import _free
-from meshcut.runtime.services.slots import OTHER_BYTES, SlotExchange, expected_copy_cost, expected_fill_s
+from meshcut.runtime.services.slots import (
+    OTHER_BYTES,
+    SlotExchange,
+    expected_copy_cost,
+    expected_fill_s,
+    slots_that_fit,
+)
 from meshcut.runtime.worker.slots import LARGE_SLOT_BYTES, SlotLost, SlotWriter, hash_blocks, read_slot
 from meshcut.system.memory import limits_of
 from meshcut.system.processes import MemoryFile, memory_bytes
@@ -225,7 +231,15 @@ def test_copies_get_only_half_of_a_machines_spare_memory_and_no_port_that_a_work
 def test_a_machine_without_room_has_no_slots():
     bundle = Mock(process_bytes=300, slot_bytes=200, state=[Mock(block_bytes=100)])
     program = Mock(bundle=bundle, inspection=None)
-    assert expected_fill_s(program, 4, OTHER_BYTES + 2000) and expected_fill_s(program, 4, OTHER_BYTES + 1999) is None
+    assert [slots_that_fit(bundle, 4, OTHER_BYTES + room) for room in (0, 1599, 1600, 1999, 2000, 9000)] == [
+        0,
+        0,
+        1,
+        1,
+        2,
+        2,
+    ]
+    assert expected_fill_s(program, 4, OTHER_BYTES + 1600) and expected_fill_s(program, 4, OTHER_BYTES + 1599) is None
 
 
 @pytest.mark.parametrize(

@@ -142,6 +142,7 @@ class AgentProcess(Process):
                 program, last_step = self.world.program_of(index)
                 fetched = s.ProgramFetched(program, BATCHES_AHEAD, last_step, address, setup.step_deadline_s, directory)
                 fetched = replace(fetched, fill_s=setup.fill_s, copy_cost=setup.copy_s and s.CopyCost(*setup.copy_cost))
+                fetched = replace(fetched, slots=setup.slot_count)
                 if self.desk:
                     fetched = replace(fetched, last_step=NO_LAST_STEP, has_caller=True)
                 self.later(FETCH_S, self.feed, fetched)

@@ -187,7 +187,7 @@ class Oracle:
             raise Violation("memory", f"{agent.name} has no room for a copy of {len(copy.ranks)} ranks")
 
     def lost_slot(self, is_needed: bool) -> None:
-        if is_needed and not self.world.slots_spoiled:
+        if is_needed and not self.world.slots_spoiled and self.world.setup.slot_count > 1:
             raise Violation("slots", "a kept step was overwritten or freed")
 
     def _rescued(self, generation: int, start: m.Start, agent: "AgentProcess") -> None:

@@ -1,6 +1,7 @@
 """A recovery commits the step that is kept in slots and goes on from there, unless anything speaks against it."""
 
 import itertools
+from dataclasses import replace
 
 import pytest
 
@@ -78,6 +79,36 @@ def test_a_lone_coordinator_that_is_restarted_takes_over_the_kept_step():
         reach(world, 7)
         world.run(0.3)
         assert resumed_after(world, kill_leader) == 7
+
+
+def test_one_slot_is_enough_unless_the_fault_comes_while_it_is_filled():
+    with with_slots(slot_count=1) as world:
+        reach(world, 27)
+        world.run(0.3)
+        assert resumed_after(world, kill_worker) == 27
+        reach(world, 31)
+        file = world.worker(3).agent.slot_files[world.worker(3)._join.slot_file]
+        whole = dict(file)
+        while file == whole:
+            world.run(0.001)
+        assert resumed_after(world, kill_worker) == 27 and list(file) == [0]
+        reach(world, 41)
+        assert world.commits == [20, 27, 40]
+
+
+def test_no_schedule_with_one_slot_breaks_a_promise():
+    for seed in range(60):
+        setup, schedule = slots.draw_slots(seed)
+        schedules.play(replace(setup, slot_count=1, shard_bytes=10**9), schedule, seed, None)
+
+
+def test_steps_go_on_for_as_long_as_a_rescue_takes():
+    with with_slots() as world:
+        reach(world, 27)
+        world.shared_disk.slow_s = 1.0
+        killed_at = world.now
+        assert resumed_after(world, kill_worker) == 27
+        assert world.now - killed_at > 8 and last_step(world) - 27 >= world.now - killed_at - 3
 
 
 def test_steps_run_during_a_rescue_and_are_reported_only_after_its_commit():

@@ -82,6 +82,7 @@ class Setup:
     """How long that caller sometimes takes between its requests."""
     fill_s: float | None = None
     """How long a worker takes to fill a slot, or None for a job with no room for slots."""
+    slot_count: int = 2
     copy_s: float | None = None
     """How long a copy of a machine's slots takes to reach another, or None if there is no room for copies."""
     copy_cost: tuple[float, float] = (0.0, 0.0)

@@ -36,7 +36,7 @@ from meshcut.commits.failures import (
 from meshcut.commits.log.local_copy import GetLog, KeepLog, ShowLog
 from meshcut.commits.records import Checkpoint, Machine, Placement, Save
 from meshcut.commits.replication import streams
-from meshcut.commits.replication.placing import Placer
+from meshcut.commits.replication.placing import PULL_THREADS, Placer
 from meshcut.commits.replication.relay import Relay
 from meshcut.commits.replication.sites import identify_directory
 from meshcut.commits.replication.streams import NO_STEPS, Steps
@@ -68,8 +68,6 @@ from meshcut.rpc.pacer import Pacer
 from meshcut.system import transfers
 from meshcut.system.threads import in_background
 
-PULL_THREADS = 4
-"""This many shards at a time keep a fast disk busy."""
 HEAL_THREADS = 8
 """Healing a long history mostly waits, for round trips and syncs, so it copies more shards at a time."""
 WORKING_EVERY_S = 0.5
@@ -155,6 +153,8 @@ class CopyService:
     def begin_copying(self, placement: Placement, save: Save, checksums: Mapping[int, int]) -> None:
         """Starts on some of the shards that `replicate` will be given, since they are written before the others."""
         here = next(machine for machine in placement.machines if machine.name == self.name)
+        if not self._begun:
+            self.placer.leave_outrun()
         for rank, checksum in checksums.items():
             if checksum != NO_FILE and (save, rank, checksum) not in self._begun:
                 copying = self._copy_out(placement, Pull(save, rank, checksum, here, self._run))
@@ -162,6 +162,7 @@ class CopyService:
 
     def stop_copying(self) -> None:
         """Leaves the copies that have been begun, and that `replicate` has not been called for."""
+        self.placer.leave_outrun()
         while self._begun:
             self._begun.popitem()[1].cancel()
 
@@ -462,11 +463,11 @@ class CopyService:
             with contextlib.closing(Peers(self._secret)) as others:
                 return self._take(pull, others)
 
-        async def copy_in_turn() -> str:  # On the threads that heal, since saves must not queue behind a hand-over.
+        async def copy_in_turn() -> str:  # Saves have their own threads, so as not to queue behind a hand-over.
             async with self._turns.setdefault((pull.save, pull.rank), asyncio.Lock()):
-                return await transfer_on(self._healing, copy)
+                return await transfer_on(self._healing if pull.is_hand_over else self._pulling, copy)
 
-        copying = asyncio.create_task(copy_in_turn() if pull.is_hand_over else transfer_on(self._pulling, copy))
+        copying = asyncio.create_task(copy_in_turn())
         while not (await asyncio.wait([copying], timeout=WORKING_EVERY_S))[0]:
             if channel.closed:
                 copying.cancel()

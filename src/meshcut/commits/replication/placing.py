@@ -2,7 +2,8 @@
 
 A sender cannot tell a slow partner from its own slow link. So when copies are far slower than they have been, it tries
 one of them on a stand-in too, and compares the rates. If the partner is the slow one, every shard that it has yet to
-take is repeated, on several stand-ins, and whichever machine is done first keeps the copy (journal/copies-give-way.md).
+take is repeated, on several stand-ins, and the save counts whichever copy is done first. The partner goes on until the
+next save, since it would otherwise have to fetch those shards in the next recovery (journal/copies-give-way.md).
 """
 
 import asyncio
@@ -24,10 +25,12 @@ from meshcut.commits.shards.peers import Done, Pull, Working
 STAND_INS = 3
 """This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
 JUDGE_EVERY_S, TRIAL_S, LOOK_EVERY_S = 2.0, 1.5, 0.1
-SUSPECT_SHARE = 0.4
+SUSPECT_SHARE = 0.5
 """Copies that have less than this share of their best rate get a trial."""
-CLEAR_LEAD = 1.5
-"""A stand-in proves the partner slow if it takes one shard this many times as fast as the partner took all."""
+CLEAR_LEAD, CLEAR_GAIN = 2.0, 1.4
+"""A partner is slow if a stand-in takes its shard so much faster than it takes each, and both so much more in all."""
+PULL_THREADS = 4
+"""A machine takes this many shards at a time, which keeps a fast disk busy."""
 
 
 class Pace:
@@ -35,26 +38,25 @@ class Pace:
 
     def __init__(self) -> None:
         self.is_slow = False
-        """Whether a stand-in has proved faster, and the partner has not been the first to finish since."""
+        """Whether a stand-in has proved faster in this save."""
         self._best = self._rate = 0.0
         self._is_suspect = False
+        self._is_new = True
+        """Whether the copies have yet to last long enough to be judged."""
         self._copies, self._bytes, self._since = 0, 0, 0.0
 
     @contextlib.contextmanager
     def timing(self, clock: Callable[[], float] = time.monotonic) -> Iterator[None]:
         """Counts the block as time in which the partner has a shard to take."""
         if not self._copies:
-            self._bytes, self._since = 0, clock()
+            self._bytes, self._since, self._is_new = 0, clock(), True
         self._copies += 1
         try:
             yield
         finally:
             self._copies -= 1
-            if (
-                not self._copies
-                and (rate := self._bytes / max(clock() - self._since, 1e-6)) > SUSPECT_SHARE * self._best
-            ):
-                self._best, self.is_slow = max(self._best, rate), False
+            if not self._copies and self._is_new:
+                self._best = max(self._best, self._bytes / max(clock() - self._since, 1e-6))
 
     def add(self, count: int) -> None:
         """Notes that the partner has taken more bytes."""
@@ -65,6 +67,7 @@ class Pace:
         if self._is_suspect or now - self._since < JUDGE_EVERY_S:
             return False
         self._rate, self._bytes, self._since = self._bytes / (now - self._since), 0, now
+        self._is_new = False
         self._is_suspect = not self._best or self._rate < SUSPECT_SHARE * self._best
         if not self._is_suspect:
             self._best = max(self._best, self._rate)
@@ -72,10 +75,13 @@ class Pace:
 
     def end_trial(self, now: float, stand_in_rate: float | None) -> None:
         """Takes the stand-in's rate, if it has given one. If that is no better, this is the best that can be had."""
+        meanwhile = self._bytes / max(now - self._since, 1e-6)
         self._is_suspect, self._bytes, self._since = False, 0, now
         if stand_in_rate is not None:
-            self.is_slow = stand_in_rate > CLEAR_LEAD * (self._rate + BATCH_BYTES / JUDGE_EVERY_S)
-            self._best = max(self._best, stand_in_rate) if self.is_slow else max(self._rate, 1.0)
+            self._best = max(self._rate, meanwhile, 1.0)
+            most = self._best + BATCH_BYTES / JUDGE_EVERY_S  # Progress is reported in lumps.
+            has_lead = stand_in_rate > CLEAR_LEAD * most / min(max(self._copies, 1), PULL_THREADS)
+            self.is_slow = has_lead and stand_in_rate + meanwhile > CLEAR_GAIN * most
 
 
 class _Asking:
@@ -118,6 +124,13 @@ class Placer:
         self._secret, self._name = secret, name
         self._paces: defaultdict[str, Pace] = defaultdict(Pace)
         self._awaited: list[str] = []
+        self._outrun: list[_Asking] = []
+
+    def leave_outrun(self) -> None:
+        """Calls off the copies that stand-ins have made first. Their partners get a new trial."""
+        while self._outrun:
+            self._outrun.pop().task.cancel()
+        self._paces = defaultdict(Pace, {name: pace for name, pace in self._paces.items() if not pace.is_slow})
 
     async def place(self, placement: Placement, pull: Pull, holders: Collection[Machine], size: int = 0) -> str:
         """Gets a shard that `holders` have its other copies, and returns an error message or "" on success.
@@ -171,6 +184,7 @@ class Placer:
                 try:
                     await self._race(pace, own, repeat)
                     if repeat.has_copy and not own.has_copy:
+                        self._outrun.append(own)
                         return repeat
                 finally:
                     repeat.task.cancel()
@@ -180,7 +194,8 @@ class Placer:
                 await asyncio.wait([own.task])
             return own
         finally:
-            own.task.cancel()
+            if own not in self._outrun:
+                own.task.cancel()
 
     @contextlib.contextmanager
     def _waiting_for(self, slow: Machine) -> Iterator[None]:
@@ -213,4 +228,3 @@ class Placer:
                 pace.end_trial(time.monotonic(), rate)
         if pace.is_slow:
             await run(math.inf)
-            pace.is_slow &= not own.has_copy

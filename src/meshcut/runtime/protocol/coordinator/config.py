@@ -34,6 +34,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
     """The number of steps between commits, or None to choose it from the cost of saving."""
     keep_every: int | None = None
     """Steps that are multiples of this are always committed."""
+    keeps_all: bool = False
+    """Whether every commit is kept for good, so that none that is due may be left out."""
     copies: int | None = None
     """How many failure domains keep each shard, or None on a shared file system."""
     index: int = 0
@@ -109,6 +111,7 @@ class CoordinatorConfig(msgspec.Struct, frozen=True):
             self,
             commit_every=policy.commit_every,
             keep_every=policy.keep_every,
+            keeps_all=policy.keep is None,
             copies=policy.copies if self.copies else None,
             stall_limit_s=policy.stall_limit_s,
             longest_operation_s=policy.longest_operation_s,

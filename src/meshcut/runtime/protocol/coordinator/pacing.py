@@ -38,6 +38,8 @@ MAX_OPEN_QUICK_SAVES = 8
 """The limit for saves that take less time than one window. They are small, and a window may need to hold several."""
 HEALING_PATIENCE_S = 5.0
 """Once commits have waited this long for the copies of earlier ones, saves that lack room are skipped."""
+LARGE_SHARD_BYTES, SAVING_PATIENCE_S = 32 << 20, 1.0
+"""With a shard of this size, a save is skipped if the one before it would hold up the steps for longer than this."""
 KEEPING_SHARE = 0.014
 """Filling slots may add this share to the time of a run that has had no failure."""
 MOST_EARNED_KEEPS = 2.0
@@ -180,7 +182,7 @@ class StepWindow:
     """The steps and saves that have been granted in one generation.
 
     `every` is the user's commit interval in steps. If it is None, `interval` chooses the saves. The multiples of
-    `keep_every` are saved in any case.
+    `keep_every` are saved in any case. With `may_skip`, other saves are left out while an earlier one is slow.
     """
 
     def __init__(
@@ -190,6 +192,7 @@ class StepWindow:
         every: int | None,
         interval: CheckpointInterval,
         keep_every: int | None = None,
+        may_skip: bool = False,
     ) -> None:
         self.finished = self.run_until = committed or 0
         self.settled = -1 if committed is None else committed
@@ -201,8 +204,9 @@ class StepWindow:
         """The step of the last settled save, if that failed and is not being tried again."""
         self.save_retries = 0
         """How often a failed save has been asked for again. Agents hear of each retry only once it is due."""
-        self.has_skipped_save = False
-        """Whether a save that was due has been left out, so that the steps need not wait for healing."""
+        self.why_skipped = ""
+        """Why a save that was due was first left out, so that the steps need not wait."""
+        self._may_skip = may_skip
         self.repeating = Repeating()
         self.keeps = Keeps()
         self._is_closed = False
@@ -360,14 +364,14 @@ class StepWindow:
         for step in range(before + 1, min(reached + ahead, self.last_step) + 1):
             if step - 1 in self._wanted and step - 1 in self.saves:
                 break  # This step is expected to fail, which would abandon the save before it.
-            has_room = len(self.saves) < self._interval.max_open_saves
+            has_room = len(self.saves) < self._interval.max_open_saves and not self._comes_too_soon(now, step)
             if has_room and (self._must_save(step) or self._is_worth_saving(now, step)):
                 self.saves.append(step)
                 self._last_save = step
             elif self._must_save(step):
-                if not self._may_skip(now, step):
+                if not (reason := self._reason_to_skip(now, step)):
                     break
-                self.has_skipped_save = True
+                self.why_skipped = self.why_skipped or reason
             self.repeating.grant(step, self._may_hold_up_repeat(step))
             self.keeps.grant(step, between_keeps, self._interval.fewest_between_keeps, self._last_save)
             self.run_until = step
@@ -386,17 +390,42 @@ class StepWindow:
         is_milestone = self._keep_every is not None and step % self._keep_every == 0
         return step == self.last_step or step in self._wanted or is_milestone
 
-    def _may_skip(self, now: float, step: int) -> bool:
-        has_waited = self._healing_since is not None and now - self._healing_since >= HEALING_PATIENCE_S
-        return has_waited and not self._is_irreplaceable(step)
+    def _reason_to_skip(self, now: float, step: int) -> str:
+        """Returns why a save that is due is left out, or "" if the steps are to wait until it has its turn."""
+        if self._is_irreplaceable(step):
+            return ""
+        if self._healing_since is not None and now - self._healing_since >= HEALING_PATIENCE_S:
+            return "the kept commits are being copied again; until then steps go on unsaved"
+        if self._comes_too_soon(now, step):
+            what = f"step {step} is not saved, since the save of step {self.saves[-1]} would hold up the steps"
+            return f"{what}; such saves are left out, but for the multiples of --keep-every"
+        return ""
+
+    def _comes_too_soon(self, now: float, step: int) -> bool:
+        """Returns whether a save may be left out, and an earlier one is expected to last well beyond its step.
+
+        A save takes as long as the last one did. One that is overdue is taken to need as much again as it is late.
+        """
+        if not (self._may_skip and self.saves) or self._is_irreplaceable(step):
+            return False
+        usual_s, step_s = self._interval.duration_s, self._interval.step_s
+        if self._every is None and not usual_s:
+            return True
+
+        def left_s(save: int) -> float:
+            if save > self.finished:
+                return (save - self.finished) * step_s + usual_s
+            age_s = now - self._save_began_at.get(save, self._opened_at)
+            return usual_s - age_s if age_s < usual_s else age_s - usual_s
+
+        return max(map(left_s, self.saves)) > (step - self.finished) * step_s + SAVING_PATIENCE_S
 
     def _is_worth_saving(self, now: float, step: int) -> bool:
         """Returns whether this step ends nearer to when the next save is due than the step after it would.
 
-        None is while a slow save is open. The workers might have to wait for their snapshots, and it would be no sooner
-        committed than one that begins afterwards.
+        A new leader has measured no save, and would otherwise ask for one that has to wait for the rescue's.
         """
-        if self._began_with in self.saves or (self.saves and self._interval.max_open_saves == MAX_OPEN_SAVES):
+        if self._began_with in self.saves:
             return False
         since_s = (step - self._last_save + 0.5) * self._interval.step_s
         return self._every is None and since_s >= self._interval.interval_s(now)

@@ -20,7 +20,12 @@ from meshcut.runtime.protocol.coordinator.log_queue import LogWriteQueue
 from meshcut.runtime.protocol.coordinator.member import Member
 from meshcut.runtime.protocol.coordinator.membership import Membership
 from meshcut.runtime.protocol.coordinator.moves import Moves
-from meshcut.runtime.protocol.coordinator.pacing import BucketInterval, CheckpointInterval, StepWindow
+from meshcut.runtime.protocol.coordinator.pacing import (
+    LARGE_SHARD_BYTES,
+    BucketInterval,
+    CheckpointInterval,
+    StepWindow,
+)
 from meshcut.runtime.protocol.coordinator.planned_ends import Party, PlannedEnds
 from meshcut.runtime.protocol.coordinator.resizing import Resizing
 from meshcut.runtime.protocol.coordinator.stragglers import Stragglers
@@ -71,7 +76,8 @@ class Training:
         # A save of step 0 would take the place of all the commits, although no step has run.
         settled = (commits.step or 0) if commits.is_going_back and config.last_step else commits.step
         last_step = min(config.last_step, config.plan_until or config.last_step)
-        window = StepWindow(settled, last_step, config.commit_every, self.interval, config.keep_every)
+        may_skip = config.shard_bytes >= LARGE_SHARD_BYTES and not (config.commit_every and config.keeps_all)
+        window = StepWindow(settled, last_step, config.commit_every, self.interval, config.keep_every, may_skip)
         commit = checkpoint.commit if checkpoint else config.parent
         if kept:
             # A second try runs no step beside the save, since that step may be what ends the generations.
@@ -226,15 +232,15 @@ class Training:
             return
         self.keeping.review(now, window.finished)
         window.note_healing(now, bool(config.copies) and not is_healed)
-        had_skipped_save = window.has_skipped_save
+        had_skipped_save = bool(window.why_skipped)
         if window.extend(now, state.batches_until, self.moves.is_near, state.computed):
             commits.discard_failed_save(state)
             self._admit_saves(now, state)
             yield Tell.WORKING
         if self.keeping.is_news and self.interval.has_long_steps:  # Otherwise the next grant is soon enough.
             yield Tell.WORKING
-        if window.has_skipped_save and not had_skipped_save:
-            self._record("waiting", reason="the kept commits are being copied again; until then steps go on unsaved")
+        if window.why_skipped and not had_skipped_save:
+            self._record("waiting", reason=window.why_skipped)
 
     def watch_stragglers(self, now: float, is_running: bool) -> Iterator[Decision]:
         """Reports machines that are stuck, and replaces one that has reached the stall limit."""
