@@ -108,9 +108,7 @@ async def test_a_repeated_copy_takes_no_room_from_a_save_and_the_slow_partner_is
         (1, 55, 55, 55, False),
     ],
 )
-def test_a_partner_is_slow_only_if_a_stand_in_is_faster_and_adds_to_the_rate(
-    copies, before, meanwhile, stand_in, is_slow
-):
+def test_a_slow_partners_stand_in_is_faster_and_adds_to_the_rate(copies, before, meanwhile, stand_in, is_slow):
     pace = Pace()
     with contextlib.ExitStack() as stack:
         for _ in range(copies):

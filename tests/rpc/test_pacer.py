@@ -3,6 +3,7 @@
 import math
 import socket
 import threading
+from statistics import fmean
 
 import pytest
 
@@ -16,35 +17,36 @@ def play(rate, seconds, capacity, others=0.0, is_noisy=False):
     """Returns the share of the capacity that was used, and that of the time in which there was a queue."""
     periods = []
     for _ in range(round(seconds / PERIOD_S)):
-        had_queue = is_noisy or rate.bytes_per_s + others > capacity
-        periods.append(Period(PERIOD_S, min(rate.bytes_per_s, max(capacity - others, capacity / 2)), had_queue))
+        delay = 10 if is_noisy or rate.bytes_per_s + others > capacity else 0.5
+        periods.append(Period(PERIOD_S, min(rate.bytes_per_s, max(capacity - others, capacity / 2)), delay))
         rate.follow(periods[-1])
-    used, queued = (sum(values) / len(periods) for values in list(zip(*periods, strict=True))[1:])
-    return used / capacity, queued
+    return fmean(each.bytes_per_s for each in periods) / capacity, fmean(each.delay > 1 for each in periods)
 
 
 @pytest.mark.parametrize("capacity", [1e6, 3e8])
 def test_most_of_an_idle_link_is_used_and_its_queue_stays_empty_whatever_its_rate_becomes(capacity):
     rate = PathRate()
     for factor in (1, 10, 0.2):
-        play(rate, 7, capacity * factor)
+        play(rate, 45, capacity * factor)
         used, queued = play(rate, 20, capacity * factor)
         assert used > 0.8 and queued < 0.05
 
 
-def test_a_delay_that_is_no_queue_costs_at_most_half():
-    assert play(PathRate(), 60, 1e8, is_noisy=True)[0] >= 0.5
+def test_a_delay_that_is_no_queue_costs_little():
+    assert play(PathRate(), 60, 1e8, is_noisy=True)[0] >= 0.94
 
 
 def test_copies_give_way_to_the_steps_traffic_and_come_back():
-    play(rate := PathRate(), 3, 1e8)
+    play(rate := PathRate(), 2, 1e8)
     assert play(rate, 0.5, 1e8, others=0.45e8)[0] < 0.56
     assert play(rate, 2, 1e8)[0] > 0.75
 
 
-def test_a_path_without_a_queue_is_never_paced():
-    (rate := PathRate()).follow(Period(PERIOD_S, 1e9, had_queue=False))
-    assert math.isinf(rate.bytes_per_s)
+def test_a_path_without_a_long_queue_is_never_paced():
+    rate = PathRate()
+    for delay in (0.5, 2, 3, 3, 9, 3, 9):
+        rate.follow(Period(PERIOD_S, 1e9, delay))
+        assert math.isinf(rate.bytes_per_s)
 
 
 @pytest.mark.parametrize("is_needed", [True, False])

@@ -90,21 +90,23 @@ HOLD_BOTH_TURNS = (
 def test_a_worker_waits_for_its_turn_to_write_but_never_for_ever(ending, monkeypatch):
     monkeypatch.setattr(write_turns, "SLOW_DISK_BYTES_PER_S", 1e20 if ending == "patience" else 1.0)
     looks, pipes = [], {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with contextlib.closing(MemoryFile("cores")) as file:
-        with subprocess.Popen([sys.executable, "-c", HOLD_BOTH_TURNS, file.path], **pipes) as holder:
-            holder.stdout.readline()
+    with (
+        contextlib.closing(MemoryFile("cores")) as file,
+        subprocess.Popen([sys.executable, "-c", HOLD_BOTH_TURNS, file.path], **pipes) as holder,
+    ):
+        holder.stdout.readline()
 
-            def wait_until(condition):
-                for look in itertools.takewhile(lambda _: not condition(), range(5)):
-                    looks.append(look)
-                    if look == 2 and ending == "holder dies":
-                        holder.kill(), holder.wait()
+        def wait_until(condition):
+            for look in itertools.takewhile(lambda _: not condition(), range(5)):
+                looks.append(look)
+                if look == 2 and ending == "holder dies":
+                    holder.kill(), holder.wait()
 
-            turns = WriteTurns(file.path, workers=8, cores=4, wait_until=wait_until)
-            with turns.taken(write_turns.LEAST_BYTES - 1, lambda: True):
-                assert not looks
-            with turns.taken(write_turns.LEAST_BYTES, lambda: ending != "not wanted" or len(looks) < 3):
-                holder.kill()
+        turns = WriteTurns(file.path, workers=8, cores=4, wait_until=wait_until)
+        with turns.taken(write_turns.LEAST_BYTES - 1, lambda: True):
+            assert not looks
+        with turns.taken(write_turns.LEAST_BYTES, lambda: ending != "not wanted" or len(looks) < 3):
+            holder.kill()
     assert len(looks) == (0 if ending == "patience" else 3)
 
 

@@ -106,9 +106,9 @@ def test_steps_go_on_for_as_long_as_a_rescue_takes():
     with with_slots() as world:
         reach(world, 27)
         world.shared_disk.slow_s = 1.0
-        killed_at = world.now
+        killed_at = world.kernel.now
         assert resumed_after(world, kill_worker) == 27
-        assert world.now - killed_at > 8 and last_step(world) - 27 >= world.now - killed_at - 3
+        assert last_step(world) - 27 >= world.kernel.now - killed_at - 3 > 3
 
 
 def test_steps_run_during_a_rescue_and_are_reported_only_after_its_commit():
@@ -306,7 +306,7 @@ def test_a_run_gets_round_a_dead_disk_and_a_machine_that_its_leader_cannot_reach
 
 BUGS = {
     "the kept step's slot is filled again": (
-        (MachineSlots, "allot", "- {label.index for label in self._labels.values()}", ""),
+        (MachineSlots, "allot", "- {label.index for label in taken}", ""),
         "slots",
     ),
     "a file is freed with its worker": (

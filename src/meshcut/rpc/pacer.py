@@ -6,7 +6,8 @@ moment, which measures the rate, and the kernel then paces the data at a share o
     rate   free  0.5  0.6  0.7  0.8  0.85  0.85  0.5  0.6 ...  free
     queue  yes   no   no   no   no   no    yes   no   no       yes        the second is the steps' own traffic
 
-A path on which no queue forms is never paced. A delay that is mistaken for a queue costs at most half of the rate.
+A path on which no long queue forms is never paced. Nor, for a while, is one whose delay pacing has failed to remove,
+as when it comes from a machine's busy cores.
 """
 
 import contextlib
@@ -21,13 +22,17 @@ from typing import NamedTuple
 from meshcut.rpc.tcp import TcpInfo, tcp_info
 
 LEAST_SHARE, MOST_SHARE, SHARE_GAIN = 0.5, 0.85, 0.1
-MEASURE_EVERY_S = 2.0
+MEASURE_EVERY_S = 3.0
 MEASUREMENTS = 3
 """The best of this many counts, since the steps' traffic or a busy core may have spoilt some."""
 PERIOD_S, PERIOD_BYTES = 0.04, 1 << 19
 """A period has at least this time and these bytes, since acknowledgements come in lumps."""
 QUEUE_S = 0.002
 """A round trip that stays this much above twice the least, for a whole period, shows a queue."""
+FULL_DELAY = 4
+"""A free path counts as full once its round trip has been this many times as long as that, for two periods."""
+IN_VAIN_SHARE, REST_S = 0.6, 30.0
+"""If a queue has stayed for this share of the paced time, the path is left free for this long."""
 LEAST_WRITE_BYTES, WRITES_A_PERIOD = 1 << 15, 4
 
 _SO_MAX_PACING_RATE, _UNLIMITED, _MOST_RATE = 47, -1, (1 << 31) - 1
@@ -38,7 +43,8 @@ class Period(NamedTuple):
 
     seconds: float
     bytes_per_s: float
-    had_queue: bool
+    delay: float
+    """The least round trip in that time, as a multiple of what a path with no queue may have."""
 
 
 class PathRate:
@@ -48,18 +54,26 @@ class PathRate:
         self.bytes_per_s = math.inf
         self._measured: deque[float] = deque(maxlen=MEASUREMENTS)
         self._share = LEAST_SHARE
-        self._paced_s = 0.0
+        self._paced_s = self._queued_s = self._rest_s = 0.0
+        self._was_full = False
 
     def follow(self, period: Period) -> None:
         """Takes the period that has just ended."""
         if math.isinf(self.bytes_per_s):
-            if not period.had_queue:
-                return
-            self._measured.append(period.bytes_per_s)
-            self._paced_s = -period.seconds
+            self._rest_s -= period.seconds
+            was_full, self._was_full = self._was_full, period.delay >= FULL_DELAY
+            if was_full and self._was_full and self._rest_s <= 0:
+                self._measured.append(period.bytes_per_s)
+                self._paced_s, self._queued_s, self._share, self._was_full = 0.0, 0.0, LEAST_SHARE, False
+                self.bytes_per_s = self._share * max(self._measured)
+            return
         self._paced_s += period.seconds
-        self._share = LEAST_SHARE if period.had_queue else min(self._share + SHARE_GAIN, MOST_SHARE)
+        self._queued_s += period.seconds * (has_queue := period.delay > 1)
+        self._share = LEAST_SHARE if has_queue else min(self._share + SHARE_GAIN, MOST_SHARE)
         self.bytes_per_s = self._share * max(self._measured) if self._paced_s < MEASURE_EVERY_S else math.inf
+        if math.isinf(self.bytes_per_s) and self._queued_s > IN_VAIN_SHARE * self._paced_s:
+            self._rest_s = REST_S
+            self._measured.clear()
 
 
 class _Path:
@@ -72,15 +86,15 @@ class _Path:
         self.begin_period()
 
     def begin_period(self) -> None:
-        self._began_at, self._acked_bytes, self._has_queue = time.monotonic(), 0, True
+        self._began_at, self._acked_bytes, self._delay = time.monotonic(), 0, math.inf
 
-    def note(self, acked_bytes: int, has_queue: bool, is_pacing: bool) -> None:
+    def note(self, acked_bytes: int, delay: float, is_pacing: bool) -> None:
         self._acked_bytes += acked_bytes
-        self._has_queue &= has_queue
+        self._delay = min(self._delay, delay)
         if (seconds := time.monotonic() - self._began_at) >= PERIOD_S and self._acked_bytes >= PERIOD_BYTES:
             bytes_per_s = self._acked_bytes / seconds
             if is_pacing:
-                self.rate.follow(Period(seconds, bytes_per_s, self._has_queue))
+                self.rate.follow(Period(seconds, bytes_per_s, self._delay))
             self.write_bytes = max(int(bytes_per_s * PERIOD_S / WRITES_A_PERIOD), LEAST_WRITE_BYTES)
             self.begin_period()
 
@@ -105,7 +119,7 @@ class PacedSocket:
             data, info = data[len(part) :], tcp_info(self._socket)
             segment_bytes = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
             with self._lock:
-                path.note(info.acked_bytes - self._acked_bytes, _shows_queue(info, segment_bytes / rate), is_pacing)
+                path.note(info.acked_bytes - self._acked_bytes, _delay(info, segment_bytes / rate), is_pacing)
             self._acked_bytes = info.acked_bytes
 
 
@@ -134,6 +148,6 @@ class Pacer:
                 path.connections -= 1
 
 
-def _shows_queue(info: TcpInfo, segment_s: float) -> bool:
+def _delay(info: TcpInfo, segment_s: float) -> float:
     """A receiver acknowledges only every second segment, so a paced one's round trip includes the gap to the next."""
-    return (info.round_trip_us - 2 * info.least_round_trip_us) / 1e6 > QUEUE_S + segment_s
+    return info.round_trip_us / 1e6 / (2 * info.least_round_trip_us / 1e6 + QUEUE_S + segment_s)

@@ -5,7 +5,7 @@ import os
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
-COPIES_NICENESS = 9
+COPIES_NICENESS = 0
 """A thread that is this much nicer than the workers gets an eighth of a core that one of them wants. Idle priority
 would hold up its whole process, since a thread may lose its core while it has the GIL (journal/copies-give-way.md)."""
 

@@ -8,6 +8,7 @@ next save, since it would otherwise have to fetch those shards in the next recov
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
 from collections import defaultdict
@@ -25,8 +26,8 @@ from meshcut.commits.shards.peers import Done, Pull, Working
 STAND_INS = 3
 """This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
 JUDGE_EVERY_S, TRIAL_S, LOOK_EVERY_S = 2.0, 1.5, 0.1
-SUSPECT_SHARE = 0.5
-"""Copies that have less than this share of their best rate get a trial."""
+SUSPECT_SHARE, TRIAL_EVERY_S = 0.5, 8.0
+"""Copies get a trial if they have less than this share of their best rate, or have gone on for this long without one."""
 CLEAR_LEAD, CLEAR_GAIN = 2.0, 1.4
 """A partner is slow if a stand-in takes its shard so much faster than it takes each, and both so much more in all."""
 PULL_THREADS = 4
@@ -41,6 +42,7 @@ class Pace:
         """Whether a stand-in has proved faster in this save."""
         self._best = self._rate = 0.0
         self._is_suspect = False
+        self._tried_at = 0.0
         self._is_new = True
         """Whether the copies have yet to last long enough to be judged."""
         self._copies, self._bytes, self._since = 0, 0, 0.0
@@ -50,6 +52,7 @@ class Pace:
         """Counts the block as time in which the partner has a shard to take."""
         if not self._copies:
             self._bytes, self._since, self._is_new = 0, clock(), True
+            self._tried_at = self._since
         self._copies += 1
         try:
             yield
@@ -68,7 +71,8 @@ class Pace:
             return False
         self._rate, self._bytes, self._since = self._bytes / (now - self._since), 0, now
         self._is_new = False
-        self._is_suspect = not self._best or self._rate < SUSPECT_SHARE * self._best
+        is_due = not self._best or now - self._tried_at >= TRIAL_EVERY_S
+        self._is_suspect = is_due or self._rate < SUSPECT_SHARE * self._best
         if not self._is_suspect:
             self._best = max(self._best, self._rate)
         return self._is_suspect
@@ -76,7 +80,7 @@ class Pace:
     def end_trial(self, now: float, stand_in_rate: float | None) -> None:
         """Takes the stand-in's rate, if it has given one. If that is no better, this is the best that can be had."""
         meanwhile = self._bytes / max(now - self._since, 1e-6)
-        self._is_suspect, self._bytes, self._since = False, 0, now
+        self._is_suspect, self._bytes, self._since, self._tried_at = False, 0, now, now
         if stand_in_rate is not None:
             self._best = max(self._rate, meanwhile, 1.0)
             most = self._best + BATCH_BYTES / JUDGE_EVERY_S  # Progress is reported in lumps.
@@ -139,6 +143,7 @@ class Placer:
         Only a large shard, of a known `size`, is ever repeated.
         """
         domains, problems = {machine.domain for machine in holders} - {""}, list[str]()
+        turns = itertools.count(pull.rank)
         untried = [one for one in placement.ring(pull.rank) if one.name != self._name and one.domain]
 
         async def place_one() -> None:
@@ -152,7 +157,7 @@ class Placer:
                 def choose_stand_in(taken: set[str] = taken) -> Machine | None:
                     if not (free := [one for one in untried if one.domain not in domains - taken][:STAND_INS]):
                         return None
-                    taken.add((chosen := free[pull.rank % len(free)]).domain)
+                    taken.add((chosen := free[next(turns) % len(free)]).domain)
                     domains.update(taken)
                     return chosen
 
@@ -172,7 +177,7 @@ class Placer:
     async def _copy(self, partner: Machine, pull: Pull, size: int, choose: Callable[[], Machine | None]) -> _Asking:
         """Returns the request that has made the copy, or else the partner's, which has failed."""
         pace, is_large = self._paces[partner.name], size >= MIN_STREAM_BYTES
-        own = _Asking(self._secret, partner, pull, size, pace if is_large else Pace())
+        own, refusals = _Asking(self._secret, partner, pull, size, pace if is_large else Pace()), 0
         try:
             while is_large and not (await asyncio.wait([own.task], timeout=LOOK_EVERY_S))[0]:
                 if not (pace.is_slow or pace.begin_trial(time.monotonic())):
@@ -188,7 +193,7 @@ class Placer:
                         return repeat
                 finally:
                     repeat.task.cancel()
-                if repeat.task.done():
+                if repeat.task.done() and (refusals := refusals + 1) == STAND_INS:
                     break
             with self._waiting_for(partner) if pace.is_slow else contextlib.nullcontext():
                 await asyncio.wait([own.task])

@@ -416,7 +416,7 @@ class StepWindow:
             if save > self.finished:
                 return (save - self.finished) * step_s + usual_s
             age_s = now - self._save_began_at.get(save, self._opened_at)
-            return usual_s - age_s if age_s < usual_s else age_s - usual_s
+            return usual_s - age_s if age_s < usual_s else age_s - usual_s - SLOW_SAVE_S
 
         return max(map(left_s, self.saves)) > (step - self.finished) * step_s + SAVING_PATIENCE_S
 
