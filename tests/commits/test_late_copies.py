@@ -6,11 +6,13 @@ import threading
 
 import pytest
 
+from meshcut import rpc
 from meshcut.commits import Save
 from meshcut.commits.replication import placing
 from meshcut.commits.replication.placing import Pace
+from meshcut.commits.shards import peers
 from tests.commits.support import blocks_of, state_at
-from tests.commits.test_copies import on_machines
+from tests.commits.test_copies import SECRET, on_machines
 from tests.commits.test_streams import LARGE
 
 pytestmark = pytest.mark.processes
@@ -96,6 +98,23 @@ async def test_a_repeated_copy_takes_no_room_from_a_save_and_the_slow_partner_is
     sender.placer.on_slow = lambda name: (told.append(name), is_released.set())
     await sender.replicate(machines.log.placement, SAVE, write(machines, SAVE))
     assert machines.holders(SAVE, 0) == [0, 1] and told == ["m1", ""]
+
+
+@on_machines
+async def test_a_machine_sends_its_own_shards_before_it_takes_one_that_can_wait(machines, monkeypatch):
+    monkeypatch.setattr(placing, "JUDGE_EVERY_S", 600)
+    (checksum,), placement = write(machines, SAVE).values(), machines.log.placement
+    _, is_released = hold_up_writes(machines, monkeypatch, 2)
+    machines.services[1].begin_copying(placement, SAVE, write(machines, SAVE, 1))
+    with contextlib.closing(await rpc.connect(machines.services[1].address, SECRET, peers.Reply)) as channel:
+        channel.send(peers.Pull(SAVE, 0, checksum, placement.machines[0], can_wait=True))
+        try:
+            assert [await channel.receive() for _ in "12"] == [peers.Working(0)] * 2
+        finally:
+            is_released.set()
+        while await channel.receive() != peers.Done():
+            pass
+    assert machines.holders(SAVE, 0) == [0, 1] and machines.holders(SAVE, 1) == [1, 2]
 
 
 @pytest.mark.parametrize(

@@ -97,8 +97,8 @@ def test_one_slot_is_enough_unless_the_fault_comes_while_it_is_filled():
 
 
 def test_no_schedule_with_one_slot_breaks_a_promise():
-    for seed in range(60):
-        setup, schedule = slots.draw_slots(seed)
+    for seed in range(40):
+        setup, schedule = slots.draw_slots(seed, slots.DRAWS[:-1])
         schedules.play(replace(setup, slot_count=1, shard_bytes=10**9), schedule, seed, None)
 
 

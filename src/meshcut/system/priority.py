@@ -1,13 +1,10 @@
-"""Decides which of a machine's threads get a core first: heartbeats and the agent, then the steps, then copies."""
+"""Decides which of a machine's threads get a core first: heartbeats and the agent, then steps and saves."""
 
 import contextlib
 import os
 
 CROWDED_NICENESS = 10
 """Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
-COPIES_NICENESS = 0
-"""A thread that is this much nicer than the workers gets an eighth of a core that one of them wants. Idle priority
-would hold up its whole process, since a thread may lose its core while it has the GIL (journal/copies-give-way.md)."""
 
 
 def workers_niceness(workers_per_core: float) -> int:
@@ -16,7 +13,10 @@ def workers_niceness(workers_per_core: float) -> int:
 
 
 def stay_behind_steps(niceness: int = 0) -> None:
-    """Makes the calling thread, and those that it starts, this much nicer, and keeps them from preempting on waking."""
+    """Makes the calling thread, and those that it starts, this much nicer, and keeps them from preempting on waking.
+
+    Copies are as nice as the workers. If nicer, a busy machine's would hold up commits (journal/copies-give-way.md).
+    """
     with contextlib.suppress(OSError):  # A thread of idle priority may not leave that.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         os.nice(niceness)

@@ -102,6 +102,7 @@ class CopyService:
         """Healing and a hand-over often want the same shard at once. They take turns, so that only one fetches it."""
         self._deletions = Deletions()
         self._begun: dict[tuple[Save, int, int], asyncio.Task[str]] = {}
+        self._sending: set[asyncio.Task[str]] = set()
         self._copied_bytes: dict[tuple[Save, int], int] = {}
         """How far each shard has come that is being fetched."""
         self._repeats: dict[tuple[Save, int], int] = {}
@@ -158,7 +159,9 @@ class CopyService:
         for rank, checksum in checksums.items():
             if checksum != NO_FILE and (save, rank, checksum) not in self._begun:
                 copying = self._copy_out(placement, Pull(save, rank, checksum, here, self._run))
-                self._begun[save, rank, checksum] = asyncio.create_task(copying)
+                self._begun[save, rank, checksum] = task = asyncio.create_task(copying)
+                self._sending.add(task)
+                task.add_done_callback(self._sending.discard)
 
     def stop_copying(self) -> None:
         """Leaves the copies that have been begun, and that `replicate` has not been called for."""
@@ -205,10 +208,13 @@ class CopyService:
                     raise CopyRefused(f"{refusal} {problem}") from None
                 return ""
 
+        assert checkpoint.current is not None
         ranks = self.ranks_to_keep(checkpoint)
         if trusts_stamps:
             changed = await asyncio.to_thread(self.changed, [(checkpoint.commit.save, rank) for rank in ranks])
             ranks = sorted(rank for _, rank in changed)
+        own = {rank for one in checkpoint.current.machines if one.name == self.name for rank in one.ranks}
+        ranks.sort(key=own.__contains__)  # A worker stores the shard that it has restored, so that may yet come.
         results = await asyncio.gather(*map(repair, ranks), return_exceptions=True)
         if errors := [result for result in results if isinstance(result, BaseException)]:
             raise min(errors, key=lambda error: (isinstance(error, Unreachable), not isinstance(error, Unreadable)))
@@ -464,6 +470,8 @@ class CopyService:
                 return self._take(pull, others)
 
         async def copy_in_turn() -> str:  # Saves have their own threads, so as not to queue behind a hand-over.
+            while pull.can_wait and self._sending:
+                await asyncio.wait(self._sending)
             async with self._turns.setdefault((pull.save, pull.rank), asyncio.Lock()):
                 return await transfer_on(self._healing if pull.is_hand_over else self._pulling, copy)
 

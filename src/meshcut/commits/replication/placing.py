@@ -2,8 +2,8 @@
 
 A sender cannot tell a slow partner from its own slow link. So when copies are far slower than they have been, it tries
 one of them on a stand-in too, and compares the rates. If the partner is the slow one, every shard that it has yet to
-take is repeated, on several stand-ins, and the save counts whichever copy is done first. The partner goes on until the
-next save, since it would otherwise have to fetch those shards in the next recovery (journal/copies-give-way.md).
+take is repeated, on several stand-ins. A partner that is overtaken takes its copy once it has sent its own shards, if
+that is before the next save. It would otherwise have to fetch it in the next recovery (journal/copies-give-way.md).
 """
 
 import asyncio
@@ -27,7 +27,7 @@ STAND_INS = 3
 """This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
 JUDGE_EVERY_S, TRIAL_S, LOOK_EVERY_S = 2.0, 1.5, 0.1
 SUSPECT_SHARE, TRIAL_EVERY_S = 0.5, 8.0
-"""Copies get a trial if they have less than this share of their best rate, or have gone on for this long without one."""
+"""Copies get a trial if they have less than this share of their best rate, or have had none for this long."""
 CLEAR_LEAD, CLEAR_GAIN = 2.0, 1.4
 """A partner is slow if a stand-in takes its shard so much faster than it takes each, and both so much more in all."""
 PULL_THREADS = 4
@@ -93,12 +93,17 @@ class _Asking:
 
     def __init__(self, secret: rpc.Secret, machine: Machine, pull: Pull, size: int, pace: Pace) -> None:
         self.machine, self.began_at, self.copied_bytes = machine, time.monotonic(), 0
+        self.is_left = False
         self._pace = pace
         self.task = asyncio.create_task(self._ask(secret, pull, size))
 
     @property
     def has_copy(self) -> bool:
-        return self.task.done() and not self.task.result()
+        return not self.is_left and self.task.done() and not self.task.result()
+
+    def leave(self) -> None:
+        """Calls the copy off, unless it has been made."""
+        self.is_left |= self.task.cancel()
 
     async def _ask(self, secret: rpc.Secret, pull: Pull, size: int) -> str:
         try:
@@ -175,7 +180,7 @@ class Placer:
         return f"Shard {pull.rank} of step {pull.save.step} is in {found} ({why})."
 
     async def _copy(self, partner: Machine, pull: Pull, size: int, choose: Callable[[], Machine | None]) -> _Asking:
-        """Returns the request that has made the copy, or else the partner's, which has failed."""
+        """Returns the request that has made the copy, or else one that has failed."""
         pace, is_large = self._paces[partner.name], size >= MIN_STREAM_BYTES
         own, refusals = _Asking(self._secret, partner, pull, size, pace if is_large else Pace()), 0
         try:
@@ -189,7 +194,8 @@ class Placer:
                 try:
                     await self._race(pace, own, repeat)
                     if repeat.has_copy and not own.has_copy:
-                        self._outrun.append(own)
+                        self._outrun.append(_Asking(self._secret, partner, replace(pull, can_wait=True), size, Pace()))
+                    if not own.has_copy and (repeat.has_copy or own.is_left):
                         return repeat
                 finally:
                     repeat.task.cancel()
@@ -199,8 +205,7 @@ class Placer:
                 await asyncio.wait([own.task])
             return own
         finally:
-            if own not in self._outrun:
-                own.task.cancel()
+            own.task.cancel()
 
     @contextlib.contextmanager
     def _waiting_for(self, slow: Machine) -> Iterator[None]:
@@ -220,8 +225,10 @@ class Placer:
                 not (own.has_copy or repeat.task.done())
                 and (left_s := repeat.began_at + seconds - time.monotonic()) > 0
             ):
+                if pace.is_slow and repeat.copied_bytes > own.copied_bytes:
+                    own.leave()
                 pending = [each.task for each in (own, repeat) if not each.task.done()]
-                await asyncio.wait(pending, timeout=min(left_s, TRIAL_S), return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(pending, timeout=min(left_s, LOOK_EVERY_S), return_when=asyncio.FIRST_COMPLETED)
 
         if not pace.is_slow:
             rate = None

@@ -19,7 +19,7 @@ from meshcut.commits.shards.shard_file import SCRATCH_BYTES, ReadAhead, ShardFil
 from meshcut.rpc import Secret, bulk
 from meshcut.rpc.pacer import Pacer
 from meshcut.system import transfers
-from meshcut.system.priority import COPIES_NICENESS, stay_behind_steps
+from meshcut.system.priority import stay_behind_steps
 
 MIN_STREAM_BYTES = 1 << 23
 """A smaller shard is not worth another handshake and three threads."""
@@ -38,9 +38,9 @@ class Steps(NamedTuple):
     """That of its workers, beside the agent's."""
 
     def give_way(self) -> None:
-        """If steps are running, leaves the calling thread little more than the cores that they do not use."""
+        """If steps are running, keeps the calling thread from taking their cores as soon as it wakes."""
         if self.are_running():
-            stay_behind_steps(self.niceness + COPIES_NICENESS)
+            stay_behind_steps(self.niceness)
 
 
 NO_STEPS = Steps(lambda: False, 0)

@@ -76,6 +76,8 @@ class Pull(msgspec.Struct, tag=True):
     """Whether the machine is asked as an heir. Then an intact copy that it has will do, unless it is leaving too."""
     repeated_bytes: Count = 0
     """The shard's size, if a slow machine has been asked already. Then it may take no room that a save could need."""
+    can_wait: bool = False
+    """Whether a stand-in has the shard already. Then the machine first sends its own, for which a commit waits."""
 
 
 class PinSaves(msgspec.Struct, tag=True):
