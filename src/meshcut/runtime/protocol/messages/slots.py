@@ -17,8 +17,9 @@ partner's copy, and the rescue begins from the newer of the two steps that is wh
 
 The simulator asserts these invariants (tests/simulation/oracle.py):
 
-1. A slot or a copy of the kept step, or of the older one, is never written. A file passes to another worker only once
-   its first has exited, so a worker that wakes late spoils nothing of its successor's.
+1. A slot or a copy of the kept step, or of the older one, is never written, but on a machine that has room for only
+   one. A file passes to another worker only once its first has exited, so a worker that wakes late spoils nothing of
+   its successor's.
 2. A rescue commits the bits of one step on every rank, with the batches and the NaNs that this step had.
 3. Nothing is rescued after a fault that casts doubt on the state, or across a new command or a rollback. A doubt is
    lost only with every machine and every coordinator that has heard of it.
