@@ -126,8 +126,8 @@ class PacedSocket:
 class Pacer:
     """Paces a process's bulk connections to other hosts whenever `is_needed`, which any thread may call."""
 
-    def __init__(self, is_needed: Callable[[], bool]) -> None:
-        self._is_needed = is_needed
+    def __init__(self, is_needed: Callable[[], bool] = lambda: False) -> None:
+        self.is_needed = is_needed
         self._paths: defaultdict[str, _Path] = defaultdict(_Path)
         self._lock = threading.Lock()
 
@@ -142,7 +142,7 @@ class Pacer:
                 path.begin_period()
             path.connections += 1
         try:
-            yield PacedSocket(sock, path, self._lock, self._is_needed)
+            yield PacedSocket(sock, path, self._lock, self.is_needed)
         finally:
             with self._lock:
                 path.connections -= 1

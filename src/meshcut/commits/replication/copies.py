@@ -39,7 +39,6 @@ from meshcut.commits.replication import streams
 from meshcut.commits.replication.placing import PULL_THREADS, Placer
 from meshcut.commits.replication.relay import Relay
 from meshcut.commits.replication.sites import identify_directory
-from meshcut.commits.replication.streams import NO_STEPS, Steps
 from meshcut.commits.replication.surplus import Deletions, is_held_as_placed
 from meshcut.commits.retries import with_retries
 from meshcut.commits.shards import peers
@@ -84,11 +83,9 @@ class CopyService:
     It runs on the agent's event loop, and does all disk work on threads so that heartbeats are never held up.
     """
 
-    _steps = NO_STEPS
-
-    def __init__(self, shards: Shards, secret: rpc.Secret, name: str, steps: Steps = NO_STEPS) -> None:
+    def __init__(self, shards: Shards, secret: rpc.Secret, name: str) -> None:
         self.name = name
-        self.placer = Placer(secret, name)
+        self.placer, self.pacer = Placer(secret, name), Pacer()
         self.latest: Save | None = None
         """The latest commit, as far as this machine has heard."""
         self.stored: dict[tuple[Save, int], str | None] = {}
@@ -107,7 +104,6 @@ class CopyService:
         """How far each shard has come that is being fetched."""
         self._repeats: dict[tuple[Save, int], int] = {}
         """The size of each repeated copy of an open save that has been given room here."""
-        self._steps, self._pacer = steps, Pacer(steps.are_running)
         self._shards = shards
         self._secret = secret
         # These are separate pools, because pulls wait for other machines' reads and would otherwise deadlock.
@@ -119,11 +115,9 @@ class CopyService:
         self._server: rpc.Server
 
     @classmethod
-    async def start(
-        cls, shards: Shards, secret: rpc.Secret, name: str, address: rpc.Address, steps: Steps = NO_STEPS
-    ) -> "CopyService":
+    async def start(cls, shards: Shards, secret: rpc.Secret, name: str, address: rpc.Address) -> "CopyService":
         """Starts a service that listens at `address`. `name` is this machine's name in a `Placement`."""
-        service = cls(shards, secret, name, steps)
+        service = cls(shards, secret, name)
         service._server = await rpc.listen(address, secret, peers.Request, service._serve)
         return service
 
@@ -448,12 +442,7 @@ class CopyService:
         """Answers on a thread of its own, since a receiver that is paused must not hold up the others."""
         self._streams.add(connection)
         copy = self._shards.local_copy(request.save, request.rank)
-
-        def send() -> None:
-            self._steps.give_way()
-            streams.send(connection, request, copy, self._pacer)
-
-        in_background(send, "send-shard")
+        in_background(functools.partial(streams.send, connection, request, copy, self.pacer), "send-shard")
 
     async def _admit_repeat(self, pull: Pull) -> bool:
         """Gives a repeated copy its room, unless fewer saves would then fit than the leader may have admitted."""
@@ -469,11 +458,12 @@ class CopyService:
             with contextlib.closing(Peers(self._secret)) as others:
                 return self._take(pull, others)
 
-        async def copy_in_turn() -> str:  # Saves have their own threads, so as not to queue behind a hand-over.
+        async def copy_in_turn() -> str:
             while pull.can_wait and self._sending:
                 await asyncio.wait(self._sending)
             async with self._turns.setdefault((pull.save, pull.rank), asyncio.Lock()):
-                return await transfer_on(self._healing if pull.is_hand_over else self._pulling, copy)
+                is_apart = pull.is_hand_over or pull.repeated_bytes  # Neither may queue with a save's other copies.
+                return await transfer_on(self._healing if is_apart else self._pulling, copy)
 
         copying = asyncio.create_task(copy_in_turn())
         while not (await asyncio.wait([copying], timeout=WORKING_EVERY_S))[0]:
@@ -512,7 +502,7 @@ class CopyService:
                 self._copied_bytes[save, rank] = self._copied_bytes.get((save, rank), 0) + len(part)
 
         try:
-            with streams.verified_content(source, checksum, self._steps) as content:
+            with streams.verified_content(source, checksum) as content:
                 self._shards.put(save, rank, Content(content.size, counted(content)))
         finally:
             self._copied_bytes.pop((save, rank), None)

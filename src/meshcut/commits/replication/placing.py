@@ -25,10 +25,10 @@ from meshcut.commits.shards.peers import Done, Pull, Working
 
 STAND_INS = 3
 """This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
-JUDGE_EVERY_S, TRIAL_S, LOOK_EVERY_S = 2.0, 1.5, 0.1
-SUSPECT_SHARE, TRIAL_EVERY_S = 0.5, 8.0
+JUDGE_EVERY_S, TRIAL_S, LOOK_EVERY_S = 2.0, 2.5, 0.1
+SUSPECT_SHARE, TRIAL_EVERY_S = 0.5, 5.0
 """Copies get a trial if they have less than this share of their best rate, or have had none for this long."""
-CLEAR_LEAD, CLEAR_GAIN = 2.0, 1.4
+CLEAR_LEAD, CLEAR_GAIN = 1.7, 1.3
 """A partner is slow if a stand-in takes its shard so much faster than it takes each, and both so much more in all."""
 PULL_THREADS = 4
 """A machine takes this many shards at a time, which keeps a fast disk busy."""
@@ -94,12 +94,20 @@ class _Asking:
     def __init__(self, secret: rpc.Secret, machine: Machine, pull: Pull, size: int, pace: Pace) -> None:
         self.machine, self.began_at, self.copied_bytes = machine, time.monotonic(), 0
         self.is_left = False
+        self._reports: list[tuple[float, int]] = []
         self._pace = pace
         self.task = asyncio.create_task(self._ask(secret, pull, size))
 
     @property
     def has_copy(self) -> bool:
         return not self.is_left and self.task.done() and not self.task.result()
+
+    @property
+    def bytes_per_s(self) -> float:
+        """The rate between its first and its last report, which leaves out the handshakes if it can."""
+        (first_at, first_bytes), *later = self._reports or [(time.monotonic(), 0)]
+        whole = self.copied_bytes / max((later[0][0] if later else first_at) - self.began_at, 1e-6)
+        return max([whole, *((count - first_bytes) / max(at - first_at, LOOK_EVERY_S) for at, count in later)])
 
     def leave(self) -> None:
         """Calls the copy off, unless it has been made."""
@@ -122,6 +130,8 @@ class _Asking:
     def _note(self, copied_bytes: int) -> None:
         self._pace.add(max(copied_bytes - self.copied_bytes, 0))
         self.copied_bytes = copied_bytes
+        if copied_bytes:
+            self._reports[1:] = [(time.monotonic(), copied_bytes)]
 
 
 class Placer:
@@ -235,7 +245,7 @@ class Placer:
             try:
                 await run(TRIAL_S)
                 if repeat.has_copy or not (repeat.task.done() or own.task.done()):
-                    rate = repeat.copied_bytes / (time.monotonic() - repeat.began_at)
+                    rate = repeat.bytes_per_s
             finally:
                 pace.end_trial(time.monotonic(), rate)
         if pace.is_slow:

@@ -8,9 +8,9 @@ Four threads form a pipeline, and none of it runs on an event loop:
 import contextlib
 import contextvars
 import socket
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from meshcut.commits.disk import Content, rotating_buffers
 from meshcut.commits.failures import BadCopy
@@ -19,7 +19,6 @@ from meshcut.commits.shards.shard_file import SCRATCH_BYTES, ReadAhead, ShardFil
 from meshcut.rpc import Secret, bulk
 from meshcut.rpc.pacer import Pacer
 from meshcut.system import transfers
-from meshcut.system.priority import stay_behind_steps
 
 MIN_STREAM_BYTES = 1 << 23
 """A smaller shard is not worth another handshake and three threads."""
@@ -28,22 +27,6 @@ SEND_PATIENCE_S = 120.0
 """How long a sender waits for a receiver that does not read, perhaps because its disk has stalled."""
 
 T = TypeVar("T")
-
-
-class Steps(NamedTuple):
-    """The training on a machine, to which its copies give way."""
-
-    are_running: Callable[[], bool]
-    niceness: int
-    """That of its workers, beside the agent's."""
-
-    def give_way(self) -> None:
-        """If steps are running, keeps the calling thread from taking their cores as soon as it wakes."""
-        if self.are_running():
-            stay_behind_steps(self.niceness)
-
-
-NO_STEPS = Steps(lambda: False, 0)
 
 
 def send(sock: socket.socket, request: GetStream, source: Source, pacer: Pacer) -> None:
@@ -62,21 +45,19 @@ def send(sock: socket.socket, request: GetStream, source: Source, pacer: Pacer) 
 
 
 @contextlib.contextmanager
-def verified_content(source: RemoteCopy, checksum: int, steps: Steps = NO_STEPS) -> Iterator[Content]:
+def verified_content(source: RemoteCopy, checksum: int) -> Iterator[Content]:
     """Opens another machine's shard for copying. That and the reading raise BadCopy or ChannelClosed."""
     ahead = ReadAhead(source, SCRATCH_BYTES)
-    with contextlib.closing(_verified_parts(source, ahead, checksum, steps)) as parts:
+    with contextlib.closing(_verified_parts(source, ahead, checksum)) as parts:
         yield Content(ahead.size(), parts)
 
 
-def _verified_parts(
-    source: RemoteCopy, ahead: ReadAhead, checksum: int, steps: Steps
-) -> Generator[memoryview, None, None]:
+def _verified_parts(source: RemoteCopy, ahead: ReadAhead, checksum: int) -> Generator[memoryview, None, None]:
     if ahead.size() < MIN_STREAM_BYTES:
         yield from ShardFile(ahead, checksum).content(MIN_STREAM_BYTES)
         return
     with contextlib.closing(_StreamedCopy(source, ahead.size())) as streamed:
-        yield from _one_ahead(ShardFile(streamed, checksum).content(BATCH_BYTES), steps)
+        yield from _one_ahead(ShardFile(streamed, checksum).content(BATCH_BYTES))
 
 
 class _StreamedCopy:
@@ -138,14 +119,14 @@ class StreamedRanges:
         self._remote.read_into(offset, buffer)
 
 
-def _one_ahead(items: Iterator[T], steps: Steps = NO_STEPS) -> Generator[T, None, None]:
+def _one_ahead(items: Iterator[T]) -> Generator[T, None, None]:
     """Yields the items, while another thread makes the next one."""
     context = contextvars.copy_context()
 
     def make_next() -> T | None:
         return context.run(lambda: next(items, None))
 
-    with ThreadPoolExecutor(1, "shard-stream", steps.give_way) as thread:
+    with ThreadPoolExecutor(1, "shard-stream") as thread:
         coming = thread.submit(make_next)
         while (item := coming.result()) is not None:
             coming = thread.submit(make_next)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import math
-import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -26,7 +25,6 @@ from meshcut.commits import (
 from meshcut.commits.failures import BadCopy, CopyRefused, WrongDirectory
 from meshcut.commits.locks import allow_pins
 from meshcut.commits.replication.noted_address import remember_address, remembered_address
-from meshcut.commits.replication.streams import Steps
 from meshcut.errors import BadInput, MeshcutError
 from meshcut.runtime.config import (
     AgentSetup,
@@ -42,7 +40,6 @@ from meshcut.runtime.services.event_loop import EventLoop
 from meshcut.runtime.services.hand_over import hand_over_all, has_saves
 from meshcut.runtime.services.healing import Healer
 from meshcut.runtime.services.room import LocalRoom
-from meshcut.system.priority import workers_niceness
 
 Update = s.BeginCopies | s.Replicate | s.CallOff | s.Heal | s.FetchBases | s.Collect | s.Discard | s.MeasureRoom
 DiskEffect = Update | s.HandOver
@@ -60,7 +57,7 @@ class LocalDisk:
         asker: CommitsAsker,
         is_stepping: Callable[[], bool],
     ) -> None:
-        self._steps = Steps(is_stepping, workers_niceness(setup.slots / len(os.sched_getaffinity(0))))
+        self._is_stepping = is_stepping
         self._asker = asker
         self.is_serving = asyncio.Event()
         self._setup, self._network, self._shards, self._service = setup, network, shards, service
@@ -119,7 +116,7 @@ class LocalDisk:
             await asyncio.to_thread(allow_pins, self._shards.run_dir)
             if owner := self._shards.owner:
                 await asyncio.to_thread(self._shards.log_copy.enroll, owner.run, setup.machine)
-        start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine, steps=self._steps)
+        start = functools.partial(CopyService.start, self._shards, setup.secret, setup.machine)
         noted = None
         with contextlib.suppress(BadInput):  # The log may go on naming the last port, and `meshcut serve` needs that.
             noted = await asyncio.to_thread(remembered_address, setup.run_dir)
@@ -127,6 +124,7 @@ class LocalDisk:
                 self._copies = await start(rpc.Address(self._network.bind, noted.port))
         self._copies = self._copies or await listen_somewhere(self._network, start)
         self._copies.is_leaving = self._handing_over is not None
+        self._copies.pacer.is_needed = self._is_stepping
         self._copies.placer.on_slow = lambda name: self._service.feed(s.ReceiverLate(name))
         self._healer = Healer(self._copies, self._shards, self._fetch_commits, setup.timing)
         self._own_room = LocalRoom(self._copies, self._shards, self._cleanup_thread, self._asker.fetch, self._service)

@@ -32,7 +32,6 @@ from meshcut.runtime.protocol.messages import Saved, SaveReport, Slot
 from meshcut.runtime.protocol.worker_lease import WorkerLease
 from meshcut.runtime.worker.slots import hash_blocks, offsets_of, read_slot
 from meshcut.system import processes, transfers
-from meshcut.system.priority import stay_behind_steps
 from meshcut.system.threads import in_background, start_helper
 
 _POPULATE_BYTES = 1 << 24
@@ -229,7 +228,6 @@ class Snapshot:
         return self.holds(rank, save) and self._held_hash is None
 
     def _work_forever(self) -> None:
-        stay_behind_steps()
         while True:
             self._watchdog.take(self._jobs)()
 

@@ -44,9 +44,11 @@ from meshcut.runtime.worker.snapshot import Snapshot
 from meshcut.runtime.worker.state_loader import StateLoader
 from meshcut.runtime.worker.write_turns import WriteTurns
 from meshcut.system import processes
-from meshcut.system.priority import workers_niceness
 
 logger = logging.getLogger(__name__)
+
+CROWDED_NICENESS = 10
+"""Where workers outnumber cores they compute at this niceness, so that heartbeats and the agent come first."""
 
 Turn = Literal["save", "step", "again"] | m.Confirm | m.Returned
 
@@ -372,7 +374,8 @@ def _open_when_possible(agent_link: AgentLink, setup: ChildSetup) -> Device:
 def main(sock: socket.socket, setup: ChildSetup) -> None:
     """Runs a worker in a process that the fork server has just made."""
     agent_link = AgentLink(sock, setup)
-    os.nice(workers_niceness(setup.workers_per_core))  # This affects only this thread and those that it starts later.
+    if setup.workers_per_core > 1:
+        os.nice(CROWDED_NICENESS)  # This affects only this thread and those that it starts later.
     try:
         agent_link.device = device = _open_when_possible(agent_link, setup)
         agent_link.next_request()  # The first is a Load.
