@@ -105,7 +105,7 @@ def test_no_schedule_with_one_slot_breaks_a_promise():
 def test_steps_go_on_for_as_long_as_a_rescue_takes():
     with with_slots() as world:
         reach(world, 27)
-        world.shared_disk.slow_s = 1.0
+        world.shared_disk.slow_s = 3.0
         killed_at = world.kernel.now
         assert resumed_after(world, kill_worker) == 27
         assert last_step(world) - 27 >= world.kernel.now - killed_at - 3 > 3
