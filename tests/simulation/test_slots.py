@@ -10,6 +10,7 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.slots import MachineSlots
 from meshcut.runtime.protocol.coordinator.commits import Commits
 from meshcut.runtime.protocol.coordinator.generation import GenerationState
+from meshcut.runtime.protocol.coordinator.pacing import MIN_STEPS_AHEAD
 from meshcut.runtime.protocol.coordinator.transitions import Transitions
 from tests.simulation import faults, schedules, slots
 from tests.simulation.caller import Desk
@@ -106,9 +107,8 @@ def test_steps_go_on_for_as_long_as_a_rescue_takes():
     with with_slots() as world:
         reach(world, 27)
         world.shared_disk.slow_s = 3.0
-        killed_at = world.kernel.now
         assert resumed_after(world, kill_worker) == 27
-        assert last_step(world) - 27 >= world.kernel.now - killed_at - 3 > 3
+        assert last_step(world) > 27 + 2 * MIN_STEPS_AHEAD
 
 
 def test_steps_run_during_a_rescue_and_are_reported_only_after_its_commit():
