@@ -12,11 +12,12 @@ if the kernels' results change while this does not.
 """
 ACCELERATOR_KERNELS_VERSION = f"{KERNELS_VERSION}.1"
 """Raise its last part for a change that leaves the bits on CPUs as they are."""
-REVISION = 1
+REVISION = 2
 """Numbers the changes of bits on CPUs that a run may do without. A run keeps its own, and so resumes with no flag.
 
 Revision 1 gives large products of a matrix and a vector to the kernel, sums an image's rows as one, and has other
-fusions and layouts. Drop the older code with the next version.
+fusions and layouts. Revision 2 stores a new leaf of the state before the step reads it.
+Drop the older code with the next version.
 """
 revision: ContextVar[int] = ContextVar("revision", default=REVISION)
 """The revision for which code is being lowered."""

@@ -43,6 +43,8 @@ def rewrite(module: ir.Module) -> None:
         if revision.get() >= 1:
             copies.store_rows_before_cuts(module)
             copies.store_long_chains(module)
+        if revision.get() >= 2:
+            copies.store_results_that_are_read(module)
         reduction.stage_reductions(module)
         # Chaining comes before merging, or a matmul that is recomputed on purpose would be merged with the first.
         ordering.chain_calls(module)

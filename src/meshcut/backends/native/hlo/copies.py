@@ -194,6 +194,18 @@ def store_long_chains(module: ir.Module) -> None:
                 lengths[op.result] = length
 
 
+def store_results_that_are_read(module: ir.Module) -> None:
+    """Makes a large result's other readers take it from memory, as when a step reports the norm of its new weights.
+
+    XLA would compute it again in each, from the old leaf. It then copies that leaf, since the result overwrites it.
+    """
+    for result in dict.fromkeys(mlir.returned(mlir.main(module).regions[0].blocks[0])):
+        is_read = any(user.name != "func.return" for user in mlir.users(result))
+        is_wide = mlir.bits(mlir.element(result)) >= 32  # A narrow float would be stored twice.
+        if is_read and is_wide and mlir.size(result) >= MIN_ELEMENTS and not mlir.is_in_memory(result):
+            store(result)
+
+
 def store(value: ir.Value) -> ir.Value:
     """Makes XLA store a computed value, and returns the one that its users now read."""
     with ir.InsertionPoint.after(ir.OpResult(value).owner):
