@@ -390,3 +390,16 @@ def test_leaves_that_are_passed_on_keep_their_places_among_the_others():
     executable = one_device.compile_local(lambda a, b, c, d, e, x: [a, b + a, c, e, d, c, a * x], leaves, donated=5)
     assert executable.passed_on == (0, 2)
     assert [each[0] for each in one_device.run(executable, leaves)] == [0, 1, 2, 4, 3, 2, 0]
+
+
+def test_leaves_that_are_updated_and_then_summed_are_not_copied():
+    leaves = [np.arange(1 << 18, dtype=np.uint32).reshape(-1, 512) + n for n in range(3)]
+
+    def step(*leaves):
+        new = [leaf * 5 + 1 for leaf in leaves]
+        return [*new, sum(leaf.sum(1) for leaf in new)]
+
+    executable = one_device.compile_local(step, leaves, donated=len(leaves))
+    assert executable.peak_bytes < (len(leaves) + 0.5) * leaves[0].nbytes
+    for got, want in zip(one_device.run(executable, leaves), step(*leaves), strict=True):
+        np.testing.assert_array_equal(got, want.astype(np.uint32))
