@@ -2,7 +2,7 @@
 
 **The problem.** The aim was half of 0.3.0's step for the main job. [The account](where-the-time-goes.md) said that workers wait for three quarters of a step, so we set out to change how they coordinate.
 
-**The aim is missed, and no schedule can reach it on machines with two workers to a core.** The median worker does wait, but it waits for a machine that hardly ever does.
+**The aim is missed, and no schedule could reach it on our machines, which have two workers to a core.** The median worker does wait, but it waits for a machine that hardly ever does.
 
 ## What stands in the way
 
@@ -15,10 +15,10 @@ These runs had 16 virtual machines of four cores, with eight workers each. "16 s
 | 4 stages, traced | 1.76 | 8% | 37% | 1.6 |
 | 4 stages, on other machines | 1.83 | 10% | 46% | 1.6 |
 
-So a schedule with no bubble and no wait would gain 8% to 23%. Even the least busy machine works for about 1.0 s, which is the whole aim. The others need up to 1.5 times the processor time for the same work, and their hosts take up to 16% besides.
+So a schedule with no bubble and no wait would gain 8% to 23%. Even the least busy machine works for about 1.0 s, which is the whole aim. The others need up to 1.6 times the processor time for the same work, and their hosts take up to 16% besides.
 
 By `perf`, the matmuls' tiles have 53% of a fast machine's busy time, and on one of our own cores they run at the rate of a large matmul. The model's 18 GFLOP a worker take 0.36 s at the 100 GFLOP/s of such a core, when two workers share it.
-The rest is recomputation, packing, XLA's loops, attention, TCP and the machines' tunnels, and none of those is more than about a tenth of the work.
+Recomputation is 15% to 25% of the tiles' flops. The rest of the time goes to packing, XLA's loops, attention, TCP and the machines' tunnels, none of which has more than about a tenth.
 What would help is more cores, or taking work from the slowest machine within a step, which would change the order of the sums.
 
 ## What was kept
