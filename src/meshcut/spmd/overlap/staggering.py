@@ -95,7 +95,7 @@ def _beside_the_way(code: list[Instruction], stages: SubAxes, estimates: Estimat
 
 
 def _soon_ready(reshards: list[Reshard], code: list[Instruction], estimates: Estimates) -> list[Reshard]:
-    """Leaves out the transfers whose operands take long to compute, since all the others would start that much later."""
+    """Leaves out the transfers whose operands take long to compute, since the others would start that much later."""
     ready_s: dict[Array, float] = {}
     for each in filter(is_light, code):
         start_s = max((ready_s.get(array, 0) for array in each.operands), default=0)
