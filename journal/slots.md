@@ -150,3 +150,16 @@ That is luck: no plan is chosen for the slots' sake, so a job that needs rewrite
 - A dead worker's file was freed at the next tick, by which time its successor could have filled a slot. The simulator's count of files found that in 3 of 3,000 schedules.
 - The simulator's arithmetic reaches a fixed point on the middle rank of three after 16 steps. With frozen leaves that rank then has no shard, which the simulated copying does not expect. Schedules with frozen leaves therefore stay short.
 - Two coordinators that cannot see each other take turns, and each turn goes back to the latest commit. With no commit in 42 s of steps, one schedule in 1,200 (seed 5541) passed the simulator's limit on time. It takes as long without slots.
+
+## One slot, and steps beside a rescue
+
+Eight workers of 430 MB on a machine of 16 GB have room for one slot each, and not for two. So the main job had none, and on 16 machines a killed worker cost it 112 s.
+
+- **Such a machine now has one slot.** Steps are granted two ahead, so taking its label away first would leave it useless for two steps in five. The label stays until a worker has filled the slot again, and the hash finds one that is torn.
+  Using the snapshot as the second slot would close that gap, but a save that waits for room holds the snapshot for long.
+- **Steps go on for as long as a rescue's commit takes,** up to 256 of them, once it has taken 2 s. Their events still wait.
+
+With both, a killed worker cost 26 s in one run on other machines, although its rescue's commit took 55 s. Six steps were run again.
+
+**A slot's first fill held up its step.** A virtual machine took 1.7 s to provide 430 MB, twice in a worker's life. That, and not the saves, was the difference between 0.2.0 and 0.3.0 in 40 steps of `benchmarks/large_state.py` on three workers.
+A step whose slot has over 64 MiB, and has yet to get its memory, is now not kept.
