@@ -17,21 +17,22 @@ and one that recovers never costs more than twice what it would have. The gain i
 
 With nine tenths of a 40 MB shard frozen, and a spare that receives 40 Mbit/s, a machine was paused for half of the time:
 
-| One run of each | Moved after, s | Longest time without a step, s |
+| Three runs of each, in turns | Moved after, s | Longest time without a step, s |
 |---|---|---|
-| Before | 9 | 27.5 |
-| With the bases fetched ahead | 27 | 1.8 |
+| Before | 9, 11, 10 | 27.5, 27.3, 30.5 |
+| With the bases fetched ahead | 27, 27, 27 | 1.8, 1.9, 2.1 |
 
 ## A restore comes first
 
-Three machines with two workers of 40 MB each and two kept commits, on one busy host, in network namespaces with shaped links. Each cell is three runs in turns, in seconds from `resume` to the first step.
+Three machines with two workers of 40 MB each and two kept commits, on one busy host, in network namespaces with shaped links. Each cell is three runs, in seconds from `resume` to the first step.
+They were made in turns, but for the middle column of the last two rows, which came afterwards.
 
 | Links | Limit | Before | Copies wait | And all holders send |
 |---|--:|---|---|---|
 | A machine is lost; the spare receives 160 Mbit/s | 4.0 | 12.7, 12.7, 12.4 | 4.3, 4.3, 4.3 | only one holder is left |
 | A drain; the same | 4.0 | 14.8, 15.3, 15.6 | | 4.3, 4.3, 4.3 |
-| A drain; each holder sends 160 Mbit/s | 2.0 | 8.4, 8.1, 8.6 |  | 2.6, 2.4 |
-| A drain; the partner sends only 20 | 3.6 | 55.2, 52.4 |  | 4.7, 4.6 |
+| A drain; each holder sends 160 Mbit/s | 2.0 | 8.4, 8.1, 8.6 | 4.3, 4.4, 4.3 | 2.6, 2.4, 2.4 |
+| A drain; the partner sends only 20 | 3.6 | 55.2, 52.4, 67.2 | 33.6, 33.6, 33.7 | 4.7, 4.6, 4.7 |
 
 - **Waiting costs the next commit nothing.** It came 25.4 to 25.6 s after the `resume` before, and 25.7 to 25.8 s with the wait.
 - **Storing the shard that the worker has read** brought that to 23.6 s, and once to 21.8. Steps of a few milliseconds let healing begin before the write has ended, so mostly one shard of the two still came twice.

@@ -85,6 +85,15 @@ def test_a_pause_that_outlasts_its_price_is_given_up(stays_slow):
     assert moved_hosts(world) == ["host1"] * stays_slow
 
 
+@pytest.mark.parametrize("keep", [2, None])
+def test_a_move_calls_off_an_earlier_slow_save_unless_all_are_to_be_kept(keep):
+    world = with_large_state(send_s=3.0, commit_every=3, keep=keep)
+    world.machines["host1"].slowness = 2.0
+    step = run_until(world, "moved")["step"]
+    assert (set(range(3, step, 3)) <= set(world.commits)) == (keep is None)
+    assert world.commits[-1] == step and not world.events("save_failed")
+
+
 def test_no_pause_begins_while_a_machine_is_healing():
     world = with_large_state(send_s=0.0, hosts=5, commit_every=5, keep=4)
     run_until(world, "commit", 4)

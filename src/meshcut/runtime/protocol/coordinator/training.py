@@ -189,7 +189,7 @@ class Training:
         """Commits the oldest complete save, and grants more steps."""
         window, commits = state.window, self._commits
         is_ending = window.run_until == window.last_step if is_stopping else state.ends.has_leavers
-        is_ending |= Party.MOVE in state.ends and not is_stopping
+        is_ending |= Party.MOVE in state.ends and not is_stopping and not (config.commit_every and config.keeps_all)
         if self._admit_saves(now, state) | (is_ending and state.call_off_superseded(now)):
             yield Tell.WORKING
         yield from self._grant_set_batches(now, config, state, is_stopping)
