@@ -1,12 +1,15 @@
 """Workers give up their state on purpose only for a commit that has every reported step, and that needs no base."""
 
 import itertools
+from functools import partial
 
 import pytest
 
 from meshcut.commits import Shards
+from meshcut.commits.shards.confirmation import Confirmation
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol.coordinator.stopping import STOP_SKEW_S
+from tests.simulation import children
 from tests.simulation.test_scripted_faults import Scripted, assert_goes_on
 
 
@@ -106,7 +109,19 @@ def test_a_drain_needs_no_room_while_the_commit_is_whole():
     with idle_on_a_full_disk() as world:
         ENDS["drain"](world)
         run_until(world, lambda: has_left(world), patience_s=1)
-        assert not world.events("save_failed")
+        assert not world.events("save_failed") and world.events("agent_quit")[0]["exit_code"] == 0
+
+
+@pytest.mark.parametrize("is_base_lost", [False, True])
+def test_a_drain_that_cannot_make_the_commit_safe_ends_with_an_error(is_base_lost, monkeypatch):
+    """With its base whole, the commit lacks only the reserves that a run on several machines is promised."""
+    monkeypatch.setattr(children, "Confirmation", partial(Confirmation, needs_reserves=True))
+    with idle_on_a_full_disk() as world:
+        if is_base_lost:
+            lose_base(world)
+        ENDS["drain"](world)
+        run_until(world, lambda: has_left(world))
+        assert [(event["host"], event["exit_code"]) for event in world.events("agent_quit")] == [("host1", 1)]
 
 
 def test_a_drain_waits_for_the_room_to_write_a_lost_base_again():

@@ -16,6 +16,7 @@ from meshcut.runtime.history.known_lines import key_of
 from meshcut.runtime.protocol import CoordinatorConfig, Timing
 from meshcut.runtime.protocol import events as s
 from meshcut.runtime.protocol import messages as m
+from meshcut.runtime.protocol.agent.leaving import LEFT_UNSAFE
 from meshcut.runtime.protocol.batch_hashes import BatchHashes
 from meshcut.runtime.protocol.calls import NO_LAST_STEP
 from meshcut.runtime.protocol.coordinator.config import ExpectedLinks
@@ -374,7 +375,8 @@ class World:
         coordinator.machine.start_soon(RERUN_AFTER_S)
 
     def agent_quit(self, agent: AgentProcess, quit: s.Quit) -> None:
-        if quit.error and not agent.machine.cannot_load:
+        is_left_unsafe = LEFT_UNSAFE in (quit.error or "") and self.events("save_failed")
+        if quit.error and not agent.machine.cannot_load and not is_left_unsafe:
             raise Violation("progress", f"an agent gave up: {quit.error}")
         machine = agent.machine
         said = [event for event in self.events("left") if event["host"] == machine.name]

@@ -7,6 +7,8 @@ from meshcut.runtime.protocol import messages as m
 from meshcut.runtime.protocol.agent.departure import Departure
 from meshcut.runtime.protocol.agent.uplink import Uplink
 
+LEFT_UNSAFE = "had to leave before the latest commit was safe"
+
 
 class Leaving:
     """How far one agent has come in leaving: wanting to, being released from the mesh, and handing its copies over."""
@@ -22,6 +24,7 @@ class Leaving:
         """The hand-over of its copies, once it was told to stop on a local disk."""
         self.quit = s.Quit()
         """How the agent ends once it may leave. It has an error if the machine cannot go on."""
+        self._unconfirmed = ""
         self._machine, self._uplink, self._timing, self._effects = machine, uplink, timing, effects
 
     @property
@@ -54,6 +57,8 @@ class Leaving:
         is_orphaned = uplink.leader is None and not uplink.awaits_successor(now, finished)
         if self.departure and uplink.leader is None:
             self.departure.awaits_leader(now)
+        if not self.is_released and uplink.assignment and uplink.assignment.may_leave:
+            self._unconfirmed = uplink.assignment.unconfirmed
         self.is_released |= is_orphaned or bool(uplink.assignment and uplink.assignment.may_leave)
 
     def hand_over(self, now: float, is_disk_stuck: bool) -> bool:
@@ -68,7 +73,10 @@ class Leaving:
             elif not (assignment or self._uplink.coordinators):  # It has never found the run.
                 wait_s = min(wait_s, self._timing.silence_s)
             departure.advance(now, self._uplink.leader, wait_s, is_disk_stuck)
-        return self.is_released and (departure is None or departure.is_over)
+        may_end = self.is_released and (departure is None or departure.is_over)
+        if may_end and self._unconfirmed and not self.quit.error:
+            self.quit = s.Quit(error=f"{self._machine} {LEFT_UNSAFE}: {self._unconfirmed}", exit_code=1)
+        return may_end
 
     def add_to(self, status: m.Status) -> m.Status:
         """Returns a status with the fields about leaving."""

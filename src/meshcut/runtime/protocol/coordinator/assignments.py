@@ -157,6 +157,7 @@ class Assignments:
         return msgspec.structs.replace(
             assignment,
             may_leave=(not running or bool(saved) or waits_in_vain) and not is_ending,
+            unconfirmed=running.confirming.error if running and saved and running.confirming.has_given_up else "",
             heirs=self._departures.heirs_for(member, lead.generation, is_final) if may_hand_over else None,
             twin=self._departures.twins.get(member.status.directory, ""),
         )

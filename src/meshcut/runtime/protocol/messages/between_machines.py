@@ -275,6 +275,8 @@ class Assignment(Message, frozen=True, omit_defaults=True):
     """For a spare, the last step that the others may run. Until that is committed, a standby's stop may need it."""
     may_leave: bool = False
     """Whether an agent that was told to stop may now leave the mesh without losing work."""
+    unconfirmed: str = ""
+    """Why the latest commit could not be made safe before that, if the workers have given up."""
     heirs: Heirs | None = None
     """It is set for a machine that is to hand over its copies, until that has reported hearing of these heirs."""
     is_stopping: bool = False
