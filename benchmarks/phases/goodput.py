@@ -46,7 +46,7 @@ def saves(run: Run) -> list[dict]:
         }
         first_file_at = min(own[0][0] for own in seen.values() if own)
         began = [e["time"] for e in run.of("step") if e["step"] == step and e["time"] < first_file_at + 5]
-        began_at = began[-1] if began else first_file_at
+        began_at = max([*began, *(e["time"] for e in run.of("failure") if e["time"] < first_file_at)])
         aborts = [e["time"] for e in run.of("failure", first_file_at)]
         committed_at = commits.get(step) if began_at < commits.get(step, 0) < min(aborts, default=np.inf) + 1 else None
         until = (committed_at or min(aborts, default=np.inf)) + 1
