@@ -249,3 +249,23 @@ The shares are of all cores, up to the 90%. The last machines were always the re
 | A machine turns slow | 13 | | | No spare was left, so steps took 4.7 s from then on |
 
 **Wrong guess.** We expected the saves' cost to the steps to decide. The age of the last commit decided: two faults threw away 72 steps, or 170 s.
+
+### On the way, on 16 machines
+
+Each row is one run of a build that was being worked on, and all their steps were right. The hosts differ from visit to visit, so only the four rows on the same machines compare, and even there the worst host changed.
+
+| Build | The worst host takes | A step outside saves, s | First save: half, 90%, commit, s | What else happened |
+|---|--:|--:|--:|---|
+| Before | 11% | 2.3 | 21, 45, 67 | |
+| [Paced copies](copies-give-way.md) at low priority, and stand-ins | 28% | 3.2 | 28, 62, **none in 135** | One machine sent and received only 20 to 40 MB/s |
+| The same machines, with copies at normal priority | 32% | 2.7 | 32, 59, **none in 73** | The same |
+| The same machines, with no pacing | 31% | 2.8 | 26, 72, **none in 84** | The same. We had wrongly blamed the pacing |
+| The same machines, pacing only behind a real queue | 20% | 2.5 | 30, 56, 73 | A killed worker cost 26 s, from [the one slot](slots.md) |
+| Other machines, with mended stand-ins and [priced moves](moves.md) | 6% | 1.5 | 27, 37, 37 | **It kept 3.5% over 456 s,** as below |
+
+| Fault in that last run | At step | Back to | Seconds lost | Why |
+|---|--:|--:|--:|---|
+| A worker is killed | 100 | 4 | 162 | The slot was not used. We suspect that it was being filled just then, or that an audit had voided it, but no event tells |
+| A machine is lost | 52 | 4 | 143 | A save's cost of about 20 s made the interval 185 s, and the kill had started that clock again. The spare got 70 MB/s from the only holder |
+| A machine turns slow | 28 | | 96 in 208 s | Steps took 2.6 s. The move was priced at 78 s, and had not come when the next fault did |
+| A second worker is killed | 91 | 90 | about 40 | The slot was used, and steps went on for the 72 s until its commit |
