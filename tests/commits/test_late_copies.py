@@ -42,7 +42,7 @@ def give_room(machines, monkeypatch, saves):
 
 def judge_at_once(machines, monkeypatch):
     """Makes the partner's rate count at once, and a stand-in's copy win however long it takes."""
-    for name, value in {"JUDGE_EVERY_S": 0.2, "TRIAL_S": 600, "BATCH_BYTES": 0}.items():
+    for name, value in {"JUDGE_EVERY_S": 0.2, "TRIAL_S": 600, "LUMP_BYTES_PER_S": 0}.items():
         monkeypatch.setattr(placing, name, value)
     machines.services[0].placer.on_slow = (told := []).append
     return told
@@ -138,4 +138,17 @@ def test_a_slow_partners_stand_in_is_faster_and_adds_to_the_rate(copies, before,
         pace.end_trial(4.0, 1e6 * stand_in)
         assert pace.is_slow == is_slow
         pace.add(2e6 * before)
-        assert not pace.begin_trial(6.0) and pace.begin_trial(8.0)
+        assert not pace.begin_trial(6.0) and pace.begin_trial(9.0)
+
+
+@pytest.mark.parametrize(("rate", "trials"), [(50e6, [2, 10, 22, 44, 86]), (0.5e6, [2])])
+def test_trials_become_rare_and_leave_a_slow_link_to_the_copies(rate, trials):
+    pace, began_at = Pace(), []
+    with pace.timing(lambda: 0.0):
+        for now in range(2, 100, 2):
+            pace.add(2 * rate)
+            if began_at[-1:] == [now - 2]:
+                pace.end_trial(now, rate / 2)
+            elif pace.begin_trial(now):
+                began_at.append(now)
+    assert began_at == trials

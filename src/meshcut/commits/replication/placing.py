@@ -26,8 +26,12 @@ from meshcut.commits.shards.peers import Done, Pull, Working
 STAND_INS = 3
 """This many other machines are asked for a copy that a partner refuses. If they all do, so would the rest."""
 JUDGE_EVERY_S, TRIAL_S, LOOK_EVERY_S = 2.0, 2.5, 0.1
-SUSPECT_SHARE, TRIAL_EVERY_S = 0.5, 5.0
-"""Copies get a trial if they have less than this share of their best rate, or have had none for this long."""
+SUSPECT_SHARE, FIRST_PAUSE_S = 0.5, 5.0
+"""Copies get a trial if they have less than this share of their best rate, or have lasted for this long. The pause
+doubles after each trial, and is at once longer if the stand-in took next to nothing, since trials take the link too."""
+LONG_PAUSE_S = 120.0
+LUMP_BYTES_PER_S = BATCH_BYTES / JUDGE_EVERY_S
+"""Progress is reported in batches, so a rate may be this much too low."""
 CLEAR_LEAD, CLEAR_GAIN = 1.7, 1.3
 """A partner is slow if a stand-in takes its shard so much faster than it takes each, and both so much more in all."""
 PULL_THREADS = 4
@@ -42,7 +46,8 @@ class Pace:
         """Whether a stand-in has proved faster in this save."""
         self._best = self._rate = 0.0
         self._is_suspect = False
-        self._tried_at = 0.0
+        self._began_at, self._pause_s = 0.0, FIRST_PAUSE_S
+        self._tried_at: float | None = None
         self._is_new = True
         """Whether the copies have yet to last long enough to be judged."""
         self._copies, self._bytes, self._since = 0, 0, 0.0
@@ -52,7 +57,8 @@ class Pace:
         """Counts the block as time in which the partner has a shard to take."""
         if not self._copies:
             self._bytes, self._since, self._is_new = 0, clock(), True
-            self._tried_at = self._since
+            self._tried_at, self._pause_s = None, FIRST_PAUSE_S
+            self._began_at = self._since
         self._copies += 1
         try:
             yield
@@ -71,8 +77,11 @@ class Pace:
             return False
         self._rate, self._bytes, self._since = self._bytes / (now - self._since), 0, now
         self._is_new = False
-        is_due = not self._best or now - self._tried_at >= TRIAL_EVERY_S
-        self._is_suspect = is_due or self._rate < SUSPECT_SHARE * self._best
+        if self._tried_at is None:
+            has_fallen = not self._best or self._rate + LUMP_BYTES_PER_S < SUSPECT_SHARE * self._best
+            self._is_suspect = has_fallen or now - self._began_at >= self._pause_s
+        elif now - self._tried_at >= self._pause_s:
+            self._is_suspect, self._pause_s = True, 2 * self._pause_s
         if not self._is_suspect:
             self._best = max(self._best, self._rate)
         return self._is_suspect
@@ -83,7 +92,9 @@ class Pace:
         self._is_suspect, self._bytes, self._since, self._tried_at = False, 0, now, now
         if stand_in_rate is not None:
             self._best = max(self._rate, meanwhile, 1.0)
-            most = self._best + BATCH_BYTES / JUDGE_EVERY_S  # Progress is reported in lumps.
+            most = self._best + LUMP_BYTES_PER_S
+            if max(stand_in_rate, self._best) <= LUMP_BYTES_PER_S:
+                self._pause_s = LONG_PAUSE_S
             has_lead = stand_in_rate > CLEAR_LEAD * most / min(max(self._copies, 1), PULL_THREADS)
             self.is_slow = has_lead and stand_in_rate + meanwhile > CLEAR_GAIN * most
 
