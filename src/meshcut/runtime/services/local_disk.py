@@ -5,7 +5,6 @@ import contextlib
 import functools
 import math
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -26,6 +25,7 @@ from meshcut.commits.failures import BadCopy, CopyRefused, WrongDirectory
 from meshcut.commits.locks import allow_pins
 from meshcut.commits.replication.noted_address import remember_address, remembered_address
 from meshcut.errors import BadInput, MeshcutError
+from meshcut.rpc.pacer import Pacer
 from meshcut.runtime.config import (
     AgentSetup,
     FetchCommits,
@@ -55,9 +55,9 @@ class LocalDisk:
         shards: Shards,
         service: EventLoop,
         asker: CommitsAsker,
-        is_stepping: Callable[[], bool],
+        pacer: Pacer,
     ) -> None:
-        self._is_stepping = is_stepping
+        self._pacer = pacer
         self._asker = asker
         self.is_serving = asyncio.Event()
         self._setup, self._network, self._shards, self._service = setup, network, shards, service
@@ -124,7 +124,7 @@ class LocalDisk:
                 self._copies = await start(rpc.Address(self._network.bind, noted.port))
         self._copies = self._copies or await listen_somewhere(self._network, start)
         self._copies.is_leaving = self._handing_over is not None
-        self._copies.pacer.is_needed = self._is_stepping
+        self._copies.pacer = self._pacer
         self._copies.placer.on_slow = lambda name: self._service.feed(s.ReceiverLate(name))
         self._healer = Healer(self._copies, self._shards, self._fetch_commits, setup.timing)
         self._own_room = LocalRoom(self._copies, self._shards, self._cleanup_thread, self._asker.fetch, self._service)

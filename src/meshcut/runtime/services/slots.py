@@ -19,6 +19,7 @@ from meshcut import rpc
 from meshcut.backends.executable import Bundle, aligned_bytes
 from meshcut.rpc import bulk
 from meshcut.rpc.blocking import connect_blocking
+from meshcut.rpc.pacer import Pacer
 from meshcut.runtime.config import AgentSetup, Network, Program
 from meshcut.runtime.os.addresses import listen_somewhere
 from meshcut.runtime.protocol import events as s
@@ -92,6 +93,7 @@ class SlotExchange:
         self._files: list[MemoryFile] = []
         """One for each rank of a copy, laid out as a worker's own file is."""
         self._state_bytes = 0
+        self.pacer = Pacer()
 
     def follow(self, bundle: Bundle) -> None:
         """Takes the plan whose states are to be copied."""
@@ -117,7 +119,7 @@ class SlotExchange:
     async def _serve(self, channel: rpc.Channel) -> None:
         request = await channel.receive()
         if request.state_bytes == self._state_bytes and (slots := self._find(request.copy)):
-            in_background(partial(_send, channel.detach(), request, slots), "send-slots")
+            in_background(partial(_send, channel.detach(), request, slots, self.pacer), "send-slots")
 
     async def _fetch(self, order: FetchCopy, index: int) -> None:
         request, slots = GetSlots(order.copy, self._state_bytes, bulk.new_key()), tuple[Slot, ...]()
@@ -138,7 +140,7 @@ def _records(index: int, state_bytes: int) -> Iterator[tuple[int, memoryview]]:
         yield index * state_bytes + start, buffer[: state_bytes - start]
 
 
-def _send(connection: socket.socket, request: GetSlots, slots: tuple[Slot, ...]) -> None:
+def _send(connection: socket.socket, request: GetSlots, slots: tuple[Slot, ...], pacer: Pacer) -> None:
     """Answers a request. After any failure it only hangs up."""
 
     def read(slot: Slot) -> Iterator[memoryview]:
@@ -148,11 +150,11 @@ def _send(connection: socket.socket, request: GetSlots, slots: tuple[Slot, ...])
                     raise OSError("the slot has been given up")
                 yield buffer
 
-    with connection, contextlib.suppress(OSError):
+    with connection, contextlib.suppress(OSError), pacer.paced(connection) as sender:
         connection.settimeout(SILENCE_S)
         hashes = struct.pack(f"<{len(slots)}Q", *(slot.hash for slot in slots))
         for part, records in enumerate([[memoryview(hashes)], *map(read, slots)]):
-            bulk.send(connection, request.key_of(part), records)
+            bulk.send(sender, request.key_of(part), records)
 
 
 def _receive(
