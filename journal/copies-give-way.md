@@ -62,4 +62,7 @@ A repeated copy takes only the room that is left when the open saves have theirs
 **The first trials failed on real machines.** They lasted 1.5 s, of which handshakes and the half-second reports hid over half, and they queued behind the stand-in's own four copies. The partner that most needed a stand-in got none in four runs.
 A trial now lasts 2.5 s, has its own thread, and is judged between its first and last reports.
 
+With that, commits came after 34 to 50 s in one run on quieter machines, where half of the machines needed 25 to 37 s. So the tail is gone there, but the runs did not alternate. A save still cost the steps 18 to 22 s, which is no gain on the first row's 13.
+Trials then had a cost of their own. At 30 Mbit/s they came every few seconds, and doubled a save's time. Their pauses now double, and a link that is too slow to judge gets one in two minutes.
+
 **A slow sender has no cure here.** Its 3.5 GB exist nowhere else, and only a move takes them off its cores.

@@ -159,7 +159,7 @@ Eight workers of 430 MB on a machine of 16 GB have room for one slot each, and n
   Using the snapshot as the second slot would close that gap, but a save that waits for room holds the snapshot for long.
 - **Steps go on for as long as a rescue's commit takes,** up to 256 of them, once it has taken 2 s. Their events still wait.
 
-With both, a killed worker cost 26 s in one run on other machines, although its rescue's commit took 55 s. Six steps were run again.
+With both, a killed worker cost 26 s in one run on other machines, although its rescue's commit took 55 s. Six steps were run again. In a later run one kill cost 10 s, and another 162 s, because it went back to the commit. We put that down to a slot that was half filled, which no event shows.
 
 **A slot's first fill held up its step.** A virtual machine took 1.7 s to provide 430 MB, twice in a worker's life. That, and not the saves, was the difference between 0.2.0 and 0.3.0 in 40 steps of `benchmarks/large_state.py` on three workers.
 A step whose slot has over 64 MiB, and has yet to get its memory, is now not kept.

@@ -4,4 +4,6 @@
 
 **Cause.** The recheck holds the first resumed commit, to go back to, and the latest one, for its hashes. Only the record of the second is needed, but the log cannot keep a commit without its shards.
 
+**Not tried.** The second commit need not be held if a later leader checks against the latest one of the same chain, and a commit that begins a new chain holds the one before it. That would not cure the first resume, whose held commit, latest commit and next save are all needed.
+
 **Test.** `test_a_second_resume_during_a_recheck_needs_no_more_room` in [`tests/known_issues/test_open_storage.py`](../../tests/known_issues/test_open_storage.py).

@@ -19,7 +19,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from meshcut.rpc.tcp import TcpInfo, tcp_info
+from meshcut.rpc.tcp import tcp_info
 
 LEAST_SHARE, MOST_SHARE, SHARE_GAIN = 0.5, 0.85, 0.1
 MEASURE_EVERY_S = 3.0
@@ -82,6 +82,8 @@ class _Path:
     def __init__(self) -> None:
         self.rate = PathRate()
         self.connections = 0
+        self.least_round_trip_s = math.inf
+        """That of all its connections so far, since a new one may never have seen the path without a queue."""
         self.write_bytes = LEAST_WRITE_BYTES
         self.begin_period()
 
@@ -119,7 +121,10 @@ class PacedSocket:
             data, info = data[len(part) :], tcp_info(self._socket)
             segment_bytes = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
             with self._lock:
-                path.note(info.acked_bytes - self._acked_bytes, _delay(info, segment_bytes / rate), is_pacing)
+                path.least_round_trip_s = min(path.least_round_trip_s, info.least_round_trip_us / 1e6)
+                # A receiver acknowledges only every second segment, so a round trip includes the gap to the next.
+                usual_s = 2 * path.least_round_trip_s + QUEUE_S + segment_bytes / rate
+                path.note(info.acked_bytes - self._acked_bytes, info.round_trip_us / 1e6 / usual_s, is_pacing)
             self._acked_bytes = info.acked_bytes
 
 
@@ -127,7 +132,7 @@ class Pacer:
     """Paces a process's bulk connections to other hosts whenever `is_needed`, which any thread may call."""
 
     def __init__(self, is_needed: Callable[[], bool] = lambda: False) -> None:
-        self.is_needed = is_needed
+        self._is_needed = is_needed
         self._paths: defaultdict[str, _Path] = defaultdict(_Path)
         self._lock = threading.Lock()
 
@@ -142,12 +147,7 @@ class Pacer:
                 path.begin_period()
             path.connections += 1
         try:
-            yield PacedSocket(sock, path, self._lock, self.is_needed)
+            yield PacedSocket(sock, path, self._lock, self._is_needed)
         finally:
             with self._lock:
                 path.connections -= 1
-
-
-def _delay(info: TcpInfo, segment_s: float) -> float:
-    """A receiver acknowledges only every second segment, so a paced one's round trip includes the gap to the next."""
-    return info.round_trip_us / 1e6 / (2 * info.least_round_trip_us / 1e6 + QUEUE_S + segment_s)
