@@ -23,7 +23,7 @@ What would help is more cores, or taking work from the slowest machine within a 
 
 ## What was kept
 
-Both changes are for a job with a large state. Here that is 430 MB of integers for each worker, which each step updates and sums. The main job itself gains nothing.
+The one change is for a job with a large state. Here that is 430 MB of integers for each worker, which each step updates and sums. The main job itself gains nothing.
 
 **A new leaf is stored before the step reads it** (`store_results_that_are_read`). XLA computed the update a second time inside the sum, from the old leaf. The update overwrites that leaf, so XLA first copied all of it: five passes over the state, where three do.
 
@@ -32,19 +32,22 @@ Both changes are for a job with a large state. Here that is 430 MB of integers f
 | A worker's processor time in a step, by `perf` on one host, ms | 547 | 450 |
 | `peak_bytes` at 512 workers, MB | 1,090 | 952 |
 | The step of 8 workers on a Zen 3, in three rounds of turns, s | 3.25, 0.99, 0.98 | 3.10, 0.83, 0.79 |
-| The step on 16 machines, in one pair of runs, s | 2.54 | 2.27 |
+| The step on 16 machines in 16 stages, in one pair of runs, s | 2.54 | 2.27 |
+| The same on other machines, with all 48 layers in 4 stages, in two pairs, s | 1.89, 1.95 | 1.32, 1.50 |
 
-The last two rows also have the kernels' changes below, which gain 0 to 2% by themselves. The digests were equal, but other fusions may round otherwise, so this is revision 2 of the numerics.
+The third and fourth rows also have the kernels' changes below, which gain 0 to 2% by themselves. The digests were equal, but other fusions may round otherwise, so this is revision 2 of the numerics.
 Ten examples have the same `peak_bytes` as before, and ten took 0.98 to 1.025 times as long. Adam on three large matrices went from 89 to 84 ms. With bfloat16 it went from 111 to 89 ms, but from 217 to 248 MB, so narrow leaves are left alone.
 
-**The gradients' sums are staggered again.** Beside that state, all of [the staggering](pipeline-schedules.md) after the backward pass had been dropped. The state's sum counted as a transfer to start early, so its update came first, while the gradients waited.
-That raised the estimated peak by 1.4%, where 1% is allowed. Now a transfer whose operand is slow to compute is left behind, and so is work that no microbatch needs.
-
-**That arithmetic adds to the bubbles, and does not fill them.** It comes after the last microbatch has left the first stage, and takes a worker about 85 ms.
+**The state's arithmetic adds to the bubbles, and does not fill them.** It comes after the last microbatch has left the first stage, and takes a worker about 85 ms.
 No one place in the program is a bubble for every stage: the first waits only between the passes, and the last only before and after them. Each stage could run the update at its own place, in loops of no trips or one.
 We did not build that. The gain is at most the 0.17 s that the update takes a shared core, and at most the busiest machine's idle time.
 
 ## What lost
+
+**Staggering the gradients' sums beside that state** ([the patch](staggering-beside-a-large-state.patch)). Its plans have none of [the staggering](pipeline-schedules.md) after the backward pass.
+The state's sum counts as a transfer to start early, so its update would come first, while the gradients wait. That raises the estimated peak by 1.4%, where 1% is allowed, and so the old order stays.
+We took that for a fault, and mended it. But on 16 machines in 4 stages the step then took **2.01 and 1.65 s, in turns with 1.32 and 1.50**. The runs drifted by a third, and none was traced.
+We suspect the background thread, which has small rings and sleeps at each refill, and here had 45 MB to sum. If so, the main job's own staggering may cost time where workers share cores. That has not been timed.
 
 **Ways of sharing a core** ([the patch](sharing-a-core.patch)). Two workers that take turns on a core both finish a slot late. If one went first, its chain would fill the pipeline twice as fast, which we estimated at 15% to 20%.
 The settings took turns step by step, about ten steps each. These are median seconds, and single steps differ by 0.25 to 1 s.
@@ -79,7 +82,7 @@ The gains are estimates.
 |---|---|
 | One schedule for both passes, or the gathers and sums beside the ticks | They can only fill the busiest machine's idle time. With 4 stages the first slot begins after 0.14 s, and the step ends 0.11 s after the last |
 | Keep both hidden activations, in place of the queries, keys and values | It saves 8% of the flops. XLA built it at 69.5 MB, and the cap is 67.1. It would fit without the split slots, which gain more |
-| Read strided pieces straight from a peer's memory | A sum of gradients refills each ring 28 times. But the background thread is about 3% of the busiest machine's time, and `process_vm_readv` is slow for runs of 128 to 448 bytes |
+| Read strided pieces straight from a peer's memory | The main job's sum of gradients refills each ring 28 times. The background thread has about 4% of the busiest machine's time, and `process_vm_readv` is slow for runs of 128 to 448 bytes. After the staggering's loss above, this is the first thing to try |
 
 **Wrong guesses.** We took the median worker's waits for the step's, and so first looked for the gain in rings, barriers and bubbles. The busiest machine's idle time is the figure to read first.
 With a core for each worker that machine is idle for longer, so coordination matters more there. We had no such machines for these runs.

@@ -199,32 +199,25 @@ def test_weights_and_their_optimizer_state_never_leave_their_stages(stages):
     assert largest < 256 * 256
 
 
-def with_both_ends(counters=0):
+def with_both_ends():
     """Returns a step with an embedding and a loss, in two stages of two machines each, and its arguments."""
 
     def step(w, tokens):
         def loss(w):
             return (models.checkpointed(w["blocks"], w["table"][tokens]) @ w["head"]).mean()
 
-        trained = {name: w[name] for name in ("blocks", "head", "table")}
-        value, gradients = jax.value_and_grad(loss)(trained)
-        counted = {name: each * 3 + 1 for name, each in w.items() if name not in trained}
-        return jax.tree.map(jnp.subtract, trained, gradients) | counted, [value, *map(jnp.sum, counted.values())]
+        value, gradients = jax.value_and_grad(loss)(w)
+        return jax.tree.map(jnp.subtract, w, gradients), value
 
     w, tokens = {"blocks": draw(4, 16, 16) / 4, "head": draw(16, 4), "table": draw(8, 16)}, np.int32(range(64)) % 8
-    w |= {f"counters{n}": np.zeros(1 << 20, np.uint32) for n in range(counters)}
-    rules = {"blocks": P(None, "data"), "table|counters": P("data")}
+    rules = {"blocks": P(None, "data"), "table": P("data")}
     job = meshcut.Job({"data": 4}, lambda _: w, lambda _: tokens, step, rules, {"": P("data")})
-    between = Link(1e6, 1e-5) if counters else MACHINES.between  # With no latency, even their sums would start early.
-    target = replace(MACHINES, devices_per_machine=1, between=between)
-    as_written = Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), target)
+    as_written = Variant.as_written(trace_job(job)["step"], Mesh.of(job.mesh), replace(MACHINES, devices_per_machine=1))
     return step, (w, tokens), as_written, best_candidate(with_stages(as_written, 2, 4).frozen(), None)
 
 
-@pytest.mark.parametrize("counters", [0, 2])
-def test_a_stages_weights_and_gradients_travel_beside_the_microbatches_and_the_loss_is_summed_last(counters, room):
-    """The counters are most of the state. No transfer may wait for their update, or be held up by its memory."""
-    code = with_both_ends(counters)[-1].lower().program.main.instructions
+def test_a_stages_weights_and_gradients_travel_beside_the_microbatches_and_the_loss_is_summed_last(room):
+    code = with_both_ends()[-1].lower().program.main.instructions
 
     def places(kind, wanted=lambda _: True):
         return [n for n, each in enumerate(code) if isinstance(each, kind) and wanted(each)]
@@ -238,7 +231,6 @@ def test_a_stages_weights_and_gradients_travel_beside_the_microbatches_and_the_l
     assert gather < entry < gathered < forward < backward < scatter < exit < scattered
     sums = places(Reshard | AsyncDone, lambda each: any(array.type.size == 1 for array in each.results))
     assert all(n > backward or isinstance(code[n], AsyncStart) for n in sums) and sums
-    assert all(n > scatter for n in places(Compute, lambda each: each.results[0].type.dtype == np.uint32))
 
 
 @pytest.mark.processes

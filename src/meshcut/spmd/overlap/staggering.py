@@ -26,14 +26,12 @@ from meshcut.spmd.memory import block_bytes, peak_bytes
 from meshcut.spmd.overlap.async_reshards import async_pair
 from meshcut.spmd.overlap.dependences import with_ancestors, with_descendants
 from meshcut.spmd.overlap.estimates import Estimates
-from meshcut.spmd.program import Array, Body, Compute, Instruction, Reshard, ScanLoop, applies, bodies_of, is_light
+from meshcut.spmd.program import Body, Compute, Instruction, Reshard, ScanLoop, applies, bodies_of, is_light
 
 SMALL_BYTES = 1 << 16
 """The most that a transfer may hold in memory for a whole pipeline, because it is put off until after that."""
 MOST_GROWTH = 1.01
 """The factor by which the new order may raise a body's peak memory."""
-MOST_DELAY = 2
-"""A transfer goes beside the microbatches only if computing its operand takes at most this many times its own time."""
 
 
 def stagger(body: Body, estimates: Estimates) -> set[Instruction]:
@@ -78,26 +76,13 @@ def _beside_the_way(code: list[Instruction], stages: SubAxes, estimates: Estimat
     needed = code if is_last else with_ancestors(code[-1:], code)
     way = with_ancestors((each for each in code if applies(each, "to_stage")), code)
     sides = [each for each in slow if stopped.isdisjoint(each.operands) and each in needed and each not in way]
-    sides = _soon_ready(sides, code, estimates)
     own = [each for each in sides if stays_in_stage(each, stages)]
     pairs = [async_pair(bucket) for bucket in (own, [each for each in sides if each not in own]) if bucket]
     early, late = with_ancestors(sides, code), with_descendants(sides, code)
-    # Work that no microbatch needs, such as the update of a large table, would only add its memory to the transfers'.
-    moving = with_descendants((each for each in code if not is_light(each)), code) if is_last and pairs else code
-    beside = with_ancestors((each for each in moving if each not in late), code)
     return [
         *(each for each in early if each not in sides),
         *(start for start, _ in pairs),
-        *(each for each in beside if each not in early),
+        *(each for each in code if each not in early and each not in late),
         *(done for _, done in pairs),
-        *(each for each in code if each not in early and each not in beside),
+        *(each for each in late if each not in sides),
     ]
-
-
-def _soon_ready(reshards: list[Reshard], code: list[Instruction], estimates: Estimates) -> list[Reshard]:
-    """Leaves out the transfers whose operands take long to compute, since the others would start that much later."""
-    ready_s: dict[Array, float] = {}
-    for each in filter(is_light, code):
-        start_s = max((ready_s.get(array, 0) for array in each.operands), default=0)
-        ready_s |= dict.fromkeys(each.results, start_s + estimates.costs.compute_s(each))
-    return [each for each in reshards if ready_s.get(each.operands[0], 0) <= MOST_DELAY * estimates.travel_s(each)]
