@@ -46,6 +46,15 @@ A rest of ten minutes, in the leader's memory, let machines return that were as 
 So the agent keeps the factor by which it slowed the steps, and hashes on its cores for a second in each minute. Only the ratio to its own first test counts, because processors differ.
 A machine that recovers before that first test, or whose link or disk was slow, stays marked until its agent restarts or it replaces a lost machine and keeps up.
 
+## On 16 real machines
+
+One run had both changes, with 430 MB on each worker and steps of 1.5 s. Its first save took 37 s.
+
+- **The spare for a lost machine reached its first step after 50 s,** where an earlier run on other hosts had taken 26 s before these changes. So no gain shows there. It read from the one holder that was left, at 70 MB/s, and later healed from one other machine at 115 MB/s.
+  The earlier spare had taken 450 MB/s from several. These links are limited for each pair of machines, so a machine's copies would have to be spread over several partners for a restore to fill the spare's link.
+- **Its own shards came only once,** and no healthy machine was moved.
+- **A machine that made the steps 1.8 times as long was named after 14 s, and had not been moved when another fault came 208 s later.** The price was then about 80 s, most of it that restart. So no move of a large state has been timed on real machines.
+
 ## What stands in the way
 
 **A move needs a commit, and a commit needs the slowest sender.** On 16 real machines half were done with a save after 20 to 30 s, and the last after 63 to 87 s, with or without steps beside it. So the price is over a minute,

@@ -94,6 +94,16 @@ def test_a_move_calls_off_an_earlier_slow_save_unless_all_are_to_be_kept(keep):
     assert world.commits[-1] == step and not world.events("save_failed")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A move needs a commit, and so waits for every machine.")
+def test_a_move_waits_only_for_the_shards_that_move():
+    world = with_large_state(send_s=0.25, commit_every=60)
+    world.machines["host0"].send_s = 8.0
+    run_until(world, "commit")
+    world.machines["host1"].slowness = 2.0
+    world.run(100)
+    assert moved_hosts(world) == ["host1"] and longest_pause_s(world) < 8
+
+
 def test_no_pause_begins_while_a_machine_is_healing():
     world = with_large_state(send_s=0.0, hosts=5, commit_every=5, keep=4)
     run_until(world, "commit", 4)
