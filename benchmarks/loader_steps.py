@@ -40,7 +40,8 @@ def build(mesh: dict[str, int], case: str) -> meshcut.Job:
 
 def under_train(case: str, steps: int, folder: Path) -> float:
     flags = f"--mesh data=1 --set case={case} --steps {WARM_UP + steps} --run-dir {folder}".split()
-    subprocess.run([sys.executable, "-m", "meshcut", "train", __file__, *flags], check=True, stdout=subprocess.DEVNULL)
+    command = [str(Path(sys.executable).with_name("meshcut")), "train", __file__, *flags]
+    subprocess.run(command, check=True, capture_output=True)
     events = map(json.loads, (folder / "events.jsonl").read_text().splitlines())
     times = {each["step"]: each["time"] for each in events if each["event"] == "step"}
     return float(times[WARM_UP + steps] - times[WARM_UP])

@@ -19,6 +19,8 @@ from meshcut.data.rows import Rows
 from meshcut.ir.keys import to_stored
 
 _NUMBERS = (int, float, np.number, np.bool_)
+_SMALL_ROW_BYTES = 1 << 14
+"""Larger rows are hashed one by one, since a copy of them all would cost more than it saves."""
 _OF_NUMPY = (np.ndarray, np.generic)
 _OBJECT_BYTES, _UNKNOWN_BYTES = 128, 1 << 20
 
@@ -169,6 +171,7 @@ def digests_of_rows(batch: Any, digest: int) -> list[int]:
     if not columns:
         return [hash_record(batch, digest)]
     is_plain = all(type(x) is np.ndarray and x.dtype.kind in "biufc" and x.dtype.isnative for x in columns)
+    is_plain = is_plain and sum(x.nbytes for x in columns) < _SMALL_ROW_BYTES * count
     if is_plain and max(columns[0].ndim, columns[-1].ndim) > 1:  # Otherwise a row is hashed as a list of numbers.
         return [digest := xxhash.xxh3_64_intdigest(row, digest) for row in _as_hashed(columns, count)]
     return [digest := hash_record([column[row] for column in columns], digest) for row in range(count)]
