@@ -46,3 +46,31 @@ Cheap records pay the most. A batch of 64 small tensors takes 2.2 ms of processo
 Every machine now loads whole batches. In the trial, one that needs an eighth of an image batch was four times slower. That was not measured again.
 
 A fork for each lane of each loader made `tests/data/test_histories.py` take about 15 s a seed. So 15 of its 120 seeds use forks, and the others read their streams in the process itself.
+
+## Winning the speed back
+
+The fork and the loader work side by side, so the limit is the library's own rate. Both paid mostly for Python calls that were made for each row or record, and for a message with each. `benchmarks/sources.py` ran in turn on 25e47229 and 86d05a50, on an idle EPYC. These are the median and the worst of three.
+
+| Examples a second | Before | After | Share of the library's rate |
+|---|--:|--:|--:|
+| Small tensors | 47,000 (44,300) | 94,500 (87,800) | 0.25 to 0.51 |
+| A Hugging Face table | 33,600 (33,400) | 51,200 (44,700) | 0.45 to 0.65 |
+| A Hugging Face stream | 8,500 (7,200) | 13,600 (11,200) | 0.37 to 0.56 |
+| The same in 3 workers | 17,500 (16,600) | 19,000 (18,300) | 0.80 to 0.91 |
+| A tokenising collator, 3 workers | 18,600 (16,700) | 20,900 (18,400) | 0.70 to 0.74 |
+| Grain | 29,500 (27,700) | 36,100 (32,900) | 0.60 to 0.68 |
+| Images, no workers | 1,660 (1,610) | 1,600 (1,380) | 0.81 to 0.71 |
+
+Images may have lost by a copy of the whole batch for hashing, so large rows are hashed one by one again. On a busy machine that difference was below the noise.
+
+Each of the two changes, in ms of processor time for a batch of 64, on a busy machine:
+
+| | Tensors: fork | Loader | Stream: fork | Loader |
+|---|--:|--:|--:|--:|
+| Before | 1.16 (1.76) | 0.56 (0.75) | 4.65 (5.17) | 4.71 (5.17) |
+| A batch's rows are hashed from one matrix, with the same hashes. Generators are not put back for samplers that draw at once. The reader caches a stream's form, and skips the mixture for one source | 0.83 (0.86) | 0.47 (0.53) | 4.27 (4.46) | 4.51 (4.64) |
+| Also one pickler, plain tuples, and a message for 2 ms of items | 0.88 (1.13) | 0.52 (0.57) | 3.51 (3.70) | 3.81 (3.98) |
+
+A held item would wait for ever behind a stuck one, so the fork's watcher sends it within 50 ms. Pickling many records at once would be faster still, but a dataset may reuse a record's memory for the next.
+
+**What is left** is flat. Small tensors take the library 0.3 ms a batch, and the fork about as much again for the hashes, the pickle, the seeds and the mark. A stream's record passes through about a dozen calls in the loader, at 55 microseconds in all.

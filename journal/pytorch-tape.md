@@ -75,6 +75,25 @@ A rerun of 8 layers is 1,800 operators and 1,200 functions, and its profile is f
 | Skipping the rerun while no variable has changed | That is the wall. |
 | Checking in a forked child, while the loop goes on | A step's variables must go on in the parent, and its metrics would be returned before the verdict. |
 
+### A second try
+
+Under `train`, 8 layers of 16 still take about 100 ms a step, against 0.2.0's 7 ms (RUNS, in turn on three busy cores). **That was not won back.**
+
+| Part of a rerun, in a profile | Share |
+|---|--:|
+| The forward pass: 600 functions and 600 operators | 41% |
+| The backward pass: 1,100 operators | 40% |
+| Binding the state, reading it and putting it back | 8% |
+| The optimizer, which is one look-up | 3% |
+
+The same step in eager PyTorch, on one thread, took 19 ms where the rerun took 128. Most of that is Python and autograd, which any check that runs the step pays too. So such a check is likely to stay at over twice 0.2.0's time.
+
+| Way | Outcome |
+|---|---|
+| Looking up a whole backward pass by its graph, if it has no hook, custom function or checkpoint | Built, as [this patch](pytorch-tape/backward-passes.patch) on 86d05a50. A rerun fell from 117 ms (128 at worst) to 88 (101), in three turns on an idle EPYC. The key has to describe every saved tensor and look for hooks on every node, which costs a third of the pass. A quarter did not seem worth a second list of hiding places, and the patch has no tests. |
+| Looking up the forward pass function by function, with no autograd (not built) | At the first difference it would have to start the step again, and a hidden counter would then pass the very step that differs. |
+| Sharing the steps out among several forks (not built) | Each would see only some of the calls, so a hidden counter would fire late. |
+
 ## Recording less
 
 A start recorded the step three times, in the command and in each loader.
