@@ -77,7 +77,7 @@ A rerun of 8 layers is 1,800 operators and 1,200 functions, and its profile is f
 
 ### A second try
 
-Under `train`, 8 layers of 16 still take about 100 ms a step, against 0.2.0's 7 ms (RUNS, in turn on three busy cores). **That was not won back.**
+Under `train`, 8 layers of 16 still take about 100 ms a step, against 0.2.0's 7 ms (114.6, 95.9, 112.1 against 6.4, 7.6, 8.8, in turn on three busy cores). **That was not won back.**
 
 | Part of a rerun, in a profile | Share |
 |---|--:|

@@ -52,6 +52,10 @@ class Outbox:
 
     def _send_held(self) -> None:
         if self._held:
-            self._socket.sendall(self._held, socket.MSG_NOSIGNAL)
+            try:
+                self._socket.sendall(self._held, socket.MSG_NOSIGNAL)
+            except TimeoutError:  # Some of it may have gone, so the other thread must not send it again.
+                self._socket.shutdown(socket.SHUT_WR)
+                raise
             self._held.clear()
         self._sent_at = time.monotonic()
