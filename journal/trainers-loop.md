@@ -47,6 +47,13 @@ So ragged rows with accumulation are right, but compile for nearly every step. A
 | Pad a step's parts alike, and keep them apart | It guesses that the loss ignores padding. A z-loss does not. |
 | [Prove that it does](padding.md) | That took a recording for each mix of widths. |
 
+The first of these has since been built on the branch `steps`, and is not merged. It compiles 6 shapes for four ragged parts, has `train()`'s losses to 2e-7, and starts 16 parts in 48 to 63 s in place of 66 s or more.
+But parts of one width step up to twice as slowly, since each computes and checks an update. What is left before it can be merged:
+
+- the whole suite, and repeated runs of its three tests that start workers;
+- a resume of a trainer's run of 0.3.0, and the memory of a large model, which now holds the gradients' sum;
+- an independent test, and a decision on that slower step.
+
 ## Wrong guesses
 
 - **That swapping a weight wherever it is held is enough.** Code also knows weights as members of a set, and by `id`.
