@@ -55,6 +55,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Pipeline stages](stages.md)
 - [Pipelines with small bubbles](bubbles.md)
 - [Which schedule for a pipeline](pipeline-schedules.md)
+- [Why the step at 512 workers was not halved](halving-the-step.md)
 
 ## The same bits
 
@@ -121,6 +122,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [Divergence and deadlock](deadlocks.md)
 - [A stuck disk, or a hung thread?](stalls.md)
 - [One slow machine](slow-machines.md)
+- [What a move costs, and what a spare does first](moves.md)
 - [Going on with fewer machines](resizing.md)
 - [Finding a machine that computes wrongly](repeats.md)
 - [Comparing replicas at each save](replicas.md)
@@ -147,6 +149,7 @@ Start with [the main job](00-main-job.md), which says what Meshcut is measured b
 - [A directory that is restored whole cannot be noticed everywhere](restored-directories.md)
 - [A machine that is drained hands its copies over](drain.md)
 - [Large saves on local disks](large-saves.md)
+- [Copies beside the steps](copies-give-way.md)
 - [Can etcd's own tools keep an old disk from voting?](etcd.md)
 - [Keeping etcd flat](log-compaction.md)
 

@@ -738,34 +738,46 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A batch without labels made a trainer's loss NaN](one_batch_without_labels_makes_a_trainers_evaluation_nan.md)
 - [A branch had effects in steps that did not take it](branch_has_effects_that_are_never_undone.md)
 - [A bucket's history lagged by up to four seconds](lost_leader_leaves_committed_evaluations_out_of_a_buckets_history.md)
+- [A busy fork was taken for a stuck one](busy_fork_is_taken_for_a_stuck_one.md)
 - [A changed step was resumed for shapes after a declared change](changed_step_is_resumed_silently_for_shapes_after_a_declared_change.md)
 - [A choice between a tensor and a number is always a tensor](number_that_is_selected_with_a_tensor_becomes_a_tensor.md)
 - [A collator saw a trainer that never stepped](collator_sees_a_trainer_that_never_steps.md)
+- [A command ended in a traceback if a fork ended while it was listed](command_ends_in_a_traceback_if_a_fork_ends_while_it_is_listed.md)
 - [A commit was exported with a later command's config](adapter_is_exported_with_a_later_commands_config.md)
 - [A counter that two functions name was refused](global_counter_that_a_helper_reads_is_refused.md)
 - [A dataset never heard of its sampler's epoch](dataset_never_hears_of_its_samplers_epoch.md)
 - [A decayed entry in a copy of the log was never mended](decayed_entry_in_a_copy_of_the_log_is_never_mended.md)
 - [A deletion that hung held every save, and a stop never ended](hung_deletion_holds_every_save.md)
+- [A drain on full storage ends as if all were safe](drain_on_full_storage_ends_as_if_all_were_safe.md)
 - [A drained machine left with the only copy of its kept step](drained_machine_leaves_with_its_kept_step.md)
 - [A feed rounded a dataset's float64 tensors](feed_rounds_a_datasets_float64_tensors.md)
 - [A fork with another step for a later shape ended in mid-run](fork_with_a_changed_step_for_a_later_shape_ends_in_mid_run.md)
 - [A full disk aborted the step by way of the copy of the log](full_disk_aborts_the_step_through_the_copy_of_the_log.md)
 - [A gate that closed as its last caller left cost a worker](gate_that_closes_as_its_last_caller_leaves_costs_a_jax_worker.md)
-- [A given batch passed over one of the job's own, and no page said so](given_batches_make_an_open_run_skip_its_own_data.md)
+- [A given batch passed over one of the job's own](given_batches_make_an_open_run_skip_its_own_data.md)
+- [A killed coordinator leaves committed steps and evaluations out of the history](killed_coordinator_leaves_a_committed_evaluation_unreported.md)
 - [A killed or signalled compiler ended the whole run](killed_compiler_of_a_new_shape_ends_the_whole_run.md)
 - [A launcher forgot what the run remembered](resubmitted_job_forgets_that_it_may_shrink.md)
 - [A loader swapped the fields of examples whose keys had another order](loader_swaps_the_fields_of_examples_with_another_key_order.md)
 - [A loader that cannot run in a fork could not resume after its first epoch](loader_with_a_thread_pool_and_a_generator_cannot_resume.md)
 - [A loader with buckets of several sizes ended the run](loader_with_buckets_of_several_sizes_ends_the_run.md)
 - [A loader's workers had other seeds than PyTorch gives them](a_loaders_workers_have_no_common_base_seed.md)
+- [A loader's workers left folders behind](killed_workers_leave_their_folders.md)
+- [A loader's workers printed a traceback as a good run ended](workers_of_a_loader_print_a_traceback_as_a_good_run_ends.md)
 - [A loop outside a fork is advanced by its checks](loop_that_runs_here_is_advanced_by_its_checks.md)
 - [A machine that `restore --step` had done without ended the restored run](machine_that_was_done_without_ends_the_restored_run.md)
+- [A machine whose copies were slow held up every step, and stayed](machine_with_slow_copies_is_never_replaced.md)
+- [A move brought back machines that were as slow](move_brings_back_a_machine_that_is_as_slow.md)
+- [A move stopped all steps for far longer than it could gain](move_stops_all_steps_until_the_slow_machine_has_saved.md)
 - [A number that a step keeps in a pair was refused](counter_in_a_tuple_is_refused.md)
 - [A pre-empted loop waited a minute, and then denied its commit](preempted_loop_waits_a_minute_and_denies_its_commit.md)
 - [A published model with a batch norm was refused](trainer_of_a_published_resnet_is_refused.md)
 - [A recovery waited for the upload of an aborted save](recovery_waits_for_the_upload_of_an_aborted_save.md)
 - [A refusal depended on the machine's load](late_batches_are_compared_by_the_clock.md)
 - [A replaced machine that returned hung an open run](replaced_machine_that_returns_hangs_an_open_runs_large_results.md)
+- [A requeued job fails once its settings file is renamed, or its plan is overwritten](requeued_job_fails_once_its_config_is_renamed.md)
+- [A restored run deletes a commit that it was not told of](restored_run_deletes_a_commit_that_it_was_not_told_of.md)
+- [A resume forgot a flag about the last batch](flag_about_the_last_batch_is_forgotten_by_a_resume.md)
 - [A resume forgot a flag that a step had set from a batch's text](resume_forgets_a_flag_from_a_batchs_text.md)
 - [A run of 0.2.0 could not be exported once etcd was lost](run_of_the_last_release_cannot_be_exported_once_etcd_is_lost.md)
 - [A run with room for two saves was accepted, and never made a third commit](room_for_two_saves_is_accepted_but_never_commits_again.md)
@@ -780,6 +792,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A slow deletion counted against the step's deadline](slow_deletion_trips_the_step_deadline.md)
 - [A source was rounded to the first source's dtype](float32_source_is_rounded_to_the_first_sources_float16.md)
 - [A spare wrote whole saves of frozen weights, and none fitted](spare_forgets_the_frozen_base.md)
+- [A spare's first step waited for all the copies that it was to keep](spare_restores_behind_all_the_copies_it_is_to_keep.md)
 - [A step that rewound its generator still drew new numbers](step_that_rewinds_its_generator_draws_anew.md)
 - [A stop dropped reported steps while an evaluation's short batch was compiled](stop_drops_reported_steps_while_a_short_evaluation_batch_compiles.md)
 - [A stop during a new shape's compilation changed the run's bits](stop_during_a_new_shapes_compilation_changes_the_runs_bits.md)
@@ -796,6 +809,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A table's state in float8 ended planning](float8_state_of_a_table_ends_planning.md)
 - [A text in a batch had a first step of other shapes refused](text_in_a_batch_refuses_a_first_step_of_other_shapes.md)
 - [A thread that was late to drop a view ended the run for memory](late_copy_thread_ends_the_run_for_memory.md)
+- [A trainer whose dataset kept a connection open was refused](trainer_with_a_kept_alive_connection_is_refused.md)
 - [A trainer's `log` was given no metrics](a_trainers_own_log_method_is_given_no_metrics.md)
 - [A trainer's evaluation was collated in training mode](trainers_evaluation_is_collated_in_training_mode.md)
 - [A trainer's evaluation weighed its batches otherwise](seq2seq_trainers_evaluation_loss_is_averaged_otherwise.md)
@@ -809,9 +823,11 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Allowing another mesh hid a changed step](allowing_a_mesh_hides_a_changed_step_for_later_shapes.md)
 - [An LSTM's projection got zeros for no gradient](lstm_decays_a_projection_that_has_no_gradient.md)
 - [An aborted save between two commits was not deleted](aborted_save_between_two_commits_is_not_deleted.md)
+- [An adapter is exported without a look at its base](adapter_is_exported_without_a_look_at_its_base.md)
 - [An adapter was exported onto a base that had been replaced](adapter_opens_on_a_base_that_was_replaced.md)
 - [An agent on a slow file system was killed for ever](agent_on_a_slow_file_system_is_killed_for_ever_in_silence.md)
 - [An average of the weights was never computed or saved](average_of_the_weights_is_never_computed_or_saved.md)
+- [An edit reached a file whose name begins like the tokens' folder](edit_reaches_a_file_whose_name_begins_like_the_tokens_folder.md)
 - [An emptied disk vouched for its copy of the log](emptied_disk_vouches_for_its_copy_of_the_log.md)
 - [An evaluation broadcast a metric of another shape](evaluation_broadcasts_a_metric_of_another_shape.md)
 - [An evaluation counted examples that its collator had dropped](evaluation_counts_examples_that_its_collator_has_dropped.md)
@@ -831,12 +847,14 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [Forks took each other's answers](forks_share_a_kept_alive_connection.md)
 - [Grain's batches were cut anew](grain_batches_of_varying_size_are_cut_anew.md)
 - [Joined parts had another loss](joined_parts_lose_a_term_of_the_models_own_loss.md)
+- [Machines were called slow, and moved, for saves that no step waited for](slow_events_name_machines_that_nobody_waits_for.md)
 - [NumPy and PyTorch drew the same numbers for an example](numpy_and_pytorch_draw_the_same_numbers_for_an_example.md)
 - [On full disks each shard was sent to every machine in turn](full_disks_send_each_shard_to_every_machine.md)
 - [One seed gave `make` and the step other numbers](one_seed_gives_make_and_the_step_other_numbers.md)
 - [Python's `max` sent zeros into the operand that lost](max_of_two_losses_also_updates_the_losing_head.md)
 - [Python's division by zero did not end the run](division_by_zero_in_python_does_not_end_the_run.md)
 - [Raising the cap twice ended a run](raising_the_cap_twice_ends_a_run_and_blames_the_release.md)
+- [Steps crawl behind the copies of a save](steps_crawl_behind_the_copies_of_a_save.md)
 - [Surplus copies filled the disks, and the run never committed again](stop_and_resume_fills_the_disks_and_the_run_never_commits_again.md)
 - [Tests and the checker followed ids that had been reused](tests_follow_reused_process_ids.md)
 - [The accuracy of a contrastive loss ended compilation](accuracy_of_a_contrastive_loss_crashes_the_compiler.md)
@@ -855,8 +873,10 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [What a trainer's step told its collator or its loop was dropped](setting_of_the_trainers_collator_is_swallowed.md)
 - [`generate` from padded embeddings penalised other tokens](generate_from_embeddings_with_a_penalty_differs.md)
 - [`generate` returned columns of padding that eager PyTorch does not](generate_returns_columns_of_padding.md)
+- [`max(a, b) + min(a, b)` of two heads was refused](max_plus_min_of_two_heads_is_refused.md)
 - [`restore` passed over a listed machine that did not answer](restore_passes_over_a_listed_machine_that_does_not_answer.md)
 - [`restore` printed a traceback on a full disk](restore_prints_a_traceback_on_a_full_disk.md)
+- [`scancel` cuts a long save short](scancel_with_a_slow_save_drops_reported_steps.md)
 - [`set_rng_state` in a branch always happened](set_rng_state_in_a_branch_always_happens.md)
 - [`status` printed a traceback for hosts of another release](status_prints_a_traceback_for_hosts_of_the_last_release.md)
 - [`submit --hosts` went on from an etcd that had been given up](submit_goes_on_from_the_old_etcd_of_a_host_that_is_back.md)
