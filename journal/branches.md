@@ -66,4 +66,4 @@ One tensor stands for "this tensor or that number", and carries the condition un
 ## Leads that are left
 
 An independent test saw these in one process, and none has been fixed: `0.0 if c else -0.0` loses its sign, an integer above 2**53 that is selected with a float is rounded,
-and `max(0.0, t).requires_grad` is always true. By reading, a Python counter in a checkpoint's function also counts a recomputation that only a loser needs. An unread Python integer that passes 64 bits can now end a run.
+and, by reading, a Python counter in a checkpoint's function also counts a recomputation that only a loser needs. An unread Python integer that passes 64 bits can now end a run.

@@ -536,6 +536,23 @@ def test_a_step_may_branch_on_the_class_of_a_hinge():
     assert_as_eager(make, step)
 
 
+@pytest.mark.parametrize("floor", [lambda: 0.0, lambda: torch.tensor(0.0)])
+def test_a_hinge_requires_a_gradient_only_if_it_wins(floor):
+    def step(model, optimizer, given):
+        loss = 2 * max(floor(), loss_of(model, given) * (given["labels"][0] - 0.5))
+        if is_needed := getattr(loss, "requires_grad", False):
+            update(model, optimizer, loss)
+        return {"is_needed": is_needed, "both": (loss + model.bias.sum()).requires_grad}
+
+    assert_as_eager(make, step)
+
+
+def test_the_node_of_a_hinge_is_not_shown():
+    step = lambda model, _, given: {"y": max(torch.tensor(0.0), model(given["x"]).sum()).grad_fn is None}
+    with pytest.raises(BadInput, match="`grad_fn`"):
+        initial_state(meshcut.torch.job({"data": 1}, make, step, batch))
+
+
 def matches_a_class(model, x):
     match min(x, 0.5):
         case torch.Tensor():

@@ -81,6 +81,20 @@ class Extremes:
             self._tests[result.grad_fn] = holds
         return result
 
+    @property
+    def has_choices(self) -> bool:
+        """Whether any choice has been part of autograd's graph."""
+        return bool(self._tests)
+
+    def has_gradient(self, tensor: torch.Tensor) -> torch.Tensor | None:
+        """Returns whether a tensor requires a gradient in eager PyTorch, if a choice decides that."""
+        if tensor.grad_fn is None:
+            return None
+        conditions = self._conditions([tensor], _ALWAYS)
+        reaches_any = _either(each for node, each in conditions.items() if not any(_following(node)))
+        value_of = cache(lambda x: self._value(x, value_of))
+        return None if reaches_any == _ALWAYS else value_of(reaches_any)
+
     def _backward(self, run: Callable[..., Any], outputs: Any, *args: Any, **kwargs: Any) -> Any:
         """Stands in for `run`, which is autograd's engine."""
         if not self._tests:

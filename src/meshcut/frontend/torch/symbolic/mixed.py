@@ -28,6 +28,10 @@ _UNKNOWN_CLASS = refusals.Untraceable(
     "has chosen.",
     "Choose between two tensors, or between two numbers.",
 )
+_UNKNOWN_NODE = refusals.Untraceable(
+    "This asks for a `grad_fn` that is None if Python's `max` or `min` has chosen a constant.",
+    "Ask for `requires_grad`.",
+)
 
 
 class _Mixed(NamedTuple):
@@ -99,6 +103,22 @@ def answering(question: Callable[..., bool]) -> Callable[..., Any]:
         return Number(found.is_tensor if as_it_is else ~found.is_tensor)
 
     return ask_for_class
+
+
+def place_in_autograd(tensor: torch.Tensor, name: str, as_it_is: Any) -> Any:
+    """Returns a tensor's `requires_grad`, `is_leaf` or `grad_fn`. If a constant has won, it has no place there.
+
+    A function mode calls this. Only a model's code that asks that mode directly is told of the choice.
+    """
+    choices = present_choices.get()
+    if not (choices and choices.has_choices and is_model_file(sys._getframe(2).f_code.co_filename)):
+        return as_it_is
+    if (has_gradient := choices.has_gradient(tensor)) is None:
+        return as_it_is
+    if name == "grad_fn":
+        raise _UNKNOWN_NODE.at(source_info_util.current().traceback)
+    choices.has_told_classes = True
+    return Number(has_gradient if name == "requires_grad" else ~has_gradient)
 
 
 def require_one_class(thing: Any) -> None:

@@ -22,9 +22,10 @@ from meshcut.frontend.torch.tracing.devices import OnCpu
 from meshcut.frontend.torch.tracing.functions import Functions
 from meshcut.project.own_code import is_users_file
 
-_QUESTIONS = {getattr(torch.Tensor, name).__get__ for name in "shape dtype ndim grad is_sparse requires_grad".split()}  # noqa: SIM905
+_QUESTIONS = {getattr(torch.Tensor, name).__get__ for name in ("shape", "dtype", "ndim", "grad", "is_sparse")}
 _QUESTIONS |= {torch.Tensor.size, torch.Tensor.dim, torch.Tensor.numel, torch.is_complex, torch.is_floating_point}
 """These are over half of a step's calls, and no mode has anything to add to their answers."""
+_OF_AUTOGRAD = {getattr(torch.Tensor, name).__get__: name for name in ("requires_grad", "is_leaf", "grad_fn")}
 _AUGMENTED = {"add_", "sub_", "mul_", "div_", "pow_"}
 
 
@@ -40,6 +41,8 @@ class Unpatched(OnCpu):
             if type(answer) is TracedTensor:
                 require_certain(args[0], answer)
             return answer
+        if function in _OF_AUTOGRAD:
+            return mixed.place_in_autograd(args[0], _OF_AUTOGRAD[function], function(*args))
         if type(function) is FunctionType and is_users_file(function.__code__.co_filename):
             frame = sys._getframe(1)
             if frame.f_code is handle_torch_function.__code__ and not is_users_file(
