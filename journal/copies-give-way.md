@@ -45,6 +45,7 @@ It does so only while the sender's own steps run, so restores, stops and exports
 | And [a save that would hold them up is left out](commit-interval.md#saves-that-are-left-out) | 0.6 |
 
 **The first rule took every delay for a queue.** On a machine whose cores are taken away, round trips are 10 to 20 ms whatever is sent, and it paced at 9 MB/s a stream. So pacing now begins only behind a queue of four times the usual round trip, and rests for 30 s if it has not emptied that.
+Copies of slots are paced together with those of shards. Left free, they filled the same queue, and a save took 43 s in place of 17.
 A limit on the bytes in flight alone cannot do this job. On such a link a single packet is more than the path holds.
 
 ## The tail

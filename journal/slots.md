@@ -163,3 +163,13 @@ With both, a killed worker cost 26 s in one run on other machines, although its 
 
 **A slot's first fill held up its step.** A virtual machine took 1.7 s to provide 430 MB, twice in a worker's life. That, and not the saves, was the difference between 0.2.0 and 0.3.0 in 40 steps of `benchmarks/large_state.py` on three workers.
 A step whose slot has over 64 MiB, and has yet to get its memory, is now not kept.
+
+`benchmarks/large_steps.py` then ran 0.2.0 and e3b20ce8 in turn on an idle EPYC of 32 cores, with 16 workers and four commits. All digests were equal.
+
+| | 0.2.0 | e3b20ce8 |
+|---|---|---|
+| The whole command, s | 41.4, 41.2, 38.4 | 32.3, 30.0, 30.8 |
+| The median step, s | 0.54, 0.58, 0.53 | 0.20, 0.23, 0.22 |
+| The longest step, which waits for the disk, s | 9.9, 8.5, 8.8 | 10.0, 8.5, 10.3 |
+
+No step now shows a slot's first fill. But the lead comes from the shorter step, which no change to slots or saves explains, and the change to slots was not timed by itself.
