@@ -23,13 +23,17 @@ def play(rate, seconds, capacity, others=0.0, is_noisy=False):
     return fmean(each.bytes_per_s for each in periods) / capacity, fmean(each.delay > 1 for each in periods)
 
 
-@pytest.mark.parametrize("capacity", [1e6, 3e8])
+@pytest.mark.parametrize("capacity", [1.2e7, 3e8])
 def test_most_of_an_idle_link_is_used_and_its_queue_stays_empty_whatever_its_rate_becomes(capacity):
     rate = PathRate()
     for factor in (1, 10, 0.2):
         play(rate, 45, capacity * factor)
         used, queued = play(rate, 20, capacity * factor)
         assert used > 0.8 and queued < 0.05
+
+
+def test_a_copy_that_gets_little_of_a_slow_link_is_not_slowed_further():
+    assert play(PathRate(), 20, 2e6, others=2e6)[0] == 0.5
 
 
 def test_a_delay_that_is_no_queue_costs_little():

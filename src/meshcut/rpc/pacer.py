@@ -33,6 +33,8 @@ FULL_DELAY = 4
 """A free path counts as full once its round trip has been this many times as long as that, for two periods."""
 IN_VAIN_SHARE, REST_S = 0.6, 30.0
 """If a queue has stayed for this share of the paced time, the path is left free for this long."""
+LEAST_BYTES_PER_S = 2e6
+"""A slower path is neither paced nor written to in small parts. Its send window (tcp.py) keeps the queue short."""
 LEAST_WRITE_BYTES, WRITES_A_PERIOD = 1 << 15, 4
 
 _SO_MAX_PACING_RATE, _UNLIMITED, _MOST_RATE = 47, -1, (1 << 31) - 1
@@ -62,7 +64,7 @@ class PathRate:
         if math.isinf(self.bytes_per_s):
             self._rest_s -= period.seconds
             was_full, self._was_full = self._was_full, period.delay >= FULL_DELAY
-            if was_full and self._was_full and self._rest_s <= 0:
+            if was_full and self._was_full and self._rest_s <= 0 and period.bytes_per_s >= LEAST_BYTES_PER_S:
                 self._measured.append(period.bytes_per_s)
                 self._paced_s, self._queued_s, self._share, self._was_full = 0.0, 0.0, LEAST_SHARE, False
                 self.bytes_per_s = self._share * max(self._measured)
@@ -98,6 +100,8 @@ class _Path:
             if is_pacing:
                 self.rate.follow(Period(seconds, bytes_per_s, self._delay))
             self.write_bytes = max(int(bytes_per_s * PERIOD_S / WRITES_A_PERIOD), LEAST_WRITE_BYTES)
+            if bytes_per_s < LEAST_BYTES_PER_S and math.isinf(self.rate.bytes_per_s):
+                self.write_bytes = PERIOD_BYTES
             self.begin_period()
 
 
