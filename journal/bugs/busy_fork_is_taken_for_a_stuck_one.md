@@ -6,7 +6,7 @@
 
 **Cause.** All threads but one were waiting, and that one was taken for the watcher. It was the busy thread, and the watcher was waiting for the GIL.
 
-**Fix.** The watcher has a name. All other threads must be waiting while it sleeps.
+**Fix.** The watcher has a name. All other threads must be waiting while it sleeps. An independent test then ended a run with short timed waits in a second reading. So a record that is passed over counts as progress, and that reading can move into the process too.
 
 **Test.** `test_one_that_holds_the_gil_is_not` in `tests/data/test_outside_forks.py`.
 

@@ -1,12 +1,16 @@
 """A loop that needs this process's threads or connections has the records that it has by itself."""
 
+import argparse
 import contextlib
 import ctypes
+import datetime
 import itertools
 import math
 import os
+import queue
 import signal
 import threading
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 import numpy as np
@@ -60,6 +64,15 @@ class InAnArray:
         return iter(records_of(int(self.epoch)))
 
 
+class InADate:
+    def __init__(self):
+        self.options = argparse.Namespace(day=datetime.date(2026, 1, 1))
+
+    def __iter__(self):
+        day, self.options.day = self.options.day, self.options.day + datetime.timedelta(1)
+        return iter(records_of(day.day))
+
+
 def in_a_closure():
     epoch = 0
 
@@ -90,7 +103,7 @@ def here(monkeypatch):
 WANTED = [record for epoch in range(1, 7) for record in records_of(epoch)]
 
 
-@pytest.mark.parametrize("make", [InAnAttribute, AtItsEnd, InAList, InAnArray, in_a_closure, in_its_class])
+@pytest.mark.parametrize("make", [InAnAttribute, AtItsEnd, InAList, InAnArray, InADate, in_a_closure, in_its_class])
 def test_a_stream_that_counts_its_epochs_goes_through_them_in_turn(make, here):
     data = make()  # All commands and loaders share it, as those of a notebook's job do.
     run = Run().train(build := lambda: Feed(Stream(data), batch_size=1), 17, faults=[12])
@@ -141,6 +154,43 @@ def test_pythons_own_clients_start_anew_in_a_fork(client):
         stream = Stream(lambda *_: map(ask, range(9)))
         assert Run().train(lambda: Feed(stream, batch_size=3), 6).rows() == [*range(9)] * 2
     assert stream.home is Home.FORK
+
+
+def test_a_pool_that_a_fork_lacks_is_not_hidden_by_a_fallback():
+    def numbers(*_):
+        result = pool.apply_async(int, [7])
+        result.wait(None if os.getpid() == here else 0)
+        yield result.get() if result.ready() else -1
+
+    with ThreadPool(1) as pool:
+        here = os.getpid()
+        assert Stream(numbers).first() == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The fork gives up before it is found to be stuck.")
+def test_nor_is_a_thread_of_the_jobs_own():
+    def numbers(*_):
+        requests.put(7)
+        try:
+            yield answers.get(timeout=None if os.getpid() == here else 0)
+        except queue.Empty:
+            yield -1
+
+    requests, answers, here = queue.Queue(), queue.Queue(), os.getpid()
+    threading.Thread(target=lambda: answers.put(requests.get()), daemon=True).start()
+    first = Stream(numbers).first()
+    requests.put(None)
+    assert first == 7
+
+
+def test_a_second_reading_may_find_that_it_needs_this_process(monkeypatch):
+    def read_again(self, own=looping.Looping._read_again):
+        if self._source.home is Home.FORK:
+            raise forks.NeedsThisProcess
+        return own(self)
+
+    monkeypatch.setattr(looping.Looping, "_read_again", read_again)
+    assert Run().train(lambda: Feed(Stream(InAnAttribute()), batch_size=1), len(WANTED)).rows() == WANTED
 
 
 def asking(ask):

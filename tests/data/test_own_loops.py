@@ -16,6 +16,7 @@ import pytest
 
 from meshcut.data import Feed, Stream, looping, unsharing
 from meshcut.data.for_jax import as_batch_function
+from meshcut.data.lending import on_loan
 from meshcut.data.reading import Reading
 from meshcut.data.records import digests_of_rows, hash_record
 from meshcut.data.schedules import as_feed
@@ -342,8 +343,8 @@ def test_a_subclass_whose_epoch_is_not_its_samplers_is_replayed(monkeypatch):
 
 @pytest.fixture
 def first_forks():
-    """Forgets that forks have needed large copies."""
-    before = unsharing.most_copied_bytes()
+    """Has forks begin by copying only small blocks."""
+    before, unsharing._most_copied[0] = unsharing.most_copied_bytes(), 1 << 24
     yield
     unsharing._most_copied[0] = before
 
@@ -396,6 +397,31 @@ def test_a_fork_copies_only_the_large_block_that_it_writes_to(writer, first_fork
     assert Run().train(lambda: as_batch_function(make(dataset)), 6).rows() == wanted
     assert dataset.order[-1] == 0 and unsharing.most_copied_bytes() < 70 << 20
     assert not capfd.readouterr().err
+
+
+def filled_by_the_kernel():
+    cache = torch.zeros(24 << 20, dtype=torch.int8).share_memory_().numpy()
+
+    def numbers(*_):
+        with contextlib.suppress(OSError), open(__file__, "rb", buffering=0) as file:
+            file.readinto(cache[:1])
+        yield int(cache[0])
+
+    return Stream(numbers).first()
+
+
+def test_a_file_may_be_read_into_a_shared_cache():
+    assert filled_by_the_kernel() == ord('"')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The kernel's write fails with no signal.")
+def test_so_it_may_if_that_is_too_large_to_copy(first_forks):
+    assert filled_by_the_kernel() == ord('"')
+
+
+def test_a_fork_on_loan_copies_all(first_forks):
+    order = torch.zeros(24 << 20, dtype=torch.int8).share_memory_()
+    assert list(on_loan(None, lambda: (int(order[:1].add_(1)) for _ in "ab"))) == [1, 2] and not order[0]
 
 
 def test_killed_workers_leave_no_files(monkeypatch, request):

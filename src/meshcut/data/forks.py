@@ -84,7 +84,9 @@ class Fork:
     ) -> None:
         self._socket, other = socket.socketpair()
         self._socket.settimeout(None)
-        self._buffer, self._stuck, self._most_copied_bytes = bytearray(), 0, unsharing.most_copied_bytes()
+        self._buffer, self._stuck = bytearray(), 0
+        # One that has been lent connections must not be ended in the middle of an exchange, so it copies all.
+        self._most_copied_bytes = unsharing.most_copied_bytes() if lent is None else sys.maxsize
         # The fork finds its parent's connections closed. Most clients then make another, and any other writes to this.
         self._trap, trapping = socket.socketpair()
         self._trap.setblocking(False)
@@ -116,6 +118,10 @@ class Fork:
         """Gives the fork and its workers a priority below this process's, as far as the system allows."""
         with contextlib.suppress(OSError):
             os.setpriority(os.PRIO_PGRP, self.pid, os.nice(0) + more)
+
+    def note_progress(self) -> None:
+        """Notes that it is not stuck, although it has sent nothing."""
+        self._stuck = 0
 
     def ask(self) -> None:
         """Has a fork that is lent connections make its next item."""
@@ -259,7 +265,7 @@ def _serve(
         _thread.start_new_thread(_end_with, (parent, sending.fileno(), outbox))
         sending.settimeout(idle_s)
         unsharing.divert_sockets(trap.fileno(), [sending.fileno(), *(lent or ())])
-        unsharing.renew_clients(os.fstat(trap.fileno()).st_ino)
+        unsharing.renew_clients(trap.fileno())
         _leave_parent(most_copied_bytes)
         own, around = items(), _guard.get()
         while lent is not None:

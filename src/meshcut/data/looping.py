@@ -181,7 +181,7 @@ class Looping:
         """Returns the next record, or `END`, after which the next pass begins."""
         given = self._take()
         is_new_end = given.record is END and self._confirms_ends and 0 < self.at.read != self.at.length
-        if is_new_end and (further := self._read_again()):
+        if is_new_end and (further := self._read_again_anywhere()):
             name, count, given = self._track.name, self.at.read, further
             logger.warning('"%s" has ended early, after %d records. A second reading goes on.', name, count)
         if given.record is END:
@@ -284,6 +284,12 @@ class Looping:
 
     def _may_skip_to(self, at: Position) -> bool:
         return self._source.home is not Home.HERE or not at.passes or self._has_forgotten
+
+    def _read_again_anywhere(self) -> Given | None:
+        with contextlib.suppress(NeedsThisProcess):
+            return self._read_again()
+        self._source.home = Home.HERE
+        return self._read_again()
 
     def _read_again(self) -> Given | None:
         """Returns the next record, if another reading of the pass goes on where this one has ended.

@@ -90,6 +90,8 @@ class Run:
 
     def tell_progress(self, on_progress: Callable[[bool], None], is_behind: bool = True) -> None:
         told, self._told = self._told, self.aim.passed_over
+        if self.fork and self._told > told:
+            self.fork.note_progress()
         for _ in range(min(self._told - told, _MOST_TOLD)):
             on_progress(is_behind)
 

@@ -28,7 +28,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
 _most_copied = memoryview(mmap.mmap(-1, 8)).cast("Q")
 """It is shared with all forks."""
-_most_copied[0] = 1 << 24
+_most_copied[0] = min(1 << 30, os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE // 32)
 _closed_sizes: list[int] = []
 """Those of the mappings that this fork may only read."""
 
@@ -55,13 +55,13 @@ def divert_sockets(to: int, own: Collection[int]) -> None:
 def renew_clients(trap: int) -> None:
     """Has Python's own HTTP connections and pools of threads start anew at their first use, as they can at any time.
 
-    `trap` is the inode of the socket that has taken the place of the inherited ones.
+    `trap` is the socket that has taken the place of the inherited ones. A pool that cannot start anew writes to it.
     """
     if client := sys.modules.get("http.client"):
         put_request = client.HTTPConnection.putrequest
 
         def put_own_request(self: Any, *arguments: Any, **options: Any) -> Any:
-            if self.sock and self.auto_open and os.fstat(self.sock.fileno()).st_ino == trap:
+            if self.sock and self.auto_open and os.path.sameopenfile(self.sock.fileno(), trap):
                 self.close()
             return put_request(self, *arguments, **options)
 
@@ -80,6 +80,16 @@ def renew_clients(trap: int) -> None:
             return submit(self, *arguments, **options)
 
         pools.ThreadPoolExecutor.submit = submit_here
+
+    if others := sys.modules.get("multiprocessing.pool"):
+        check = others.Pool._check_running
+
+        def check_here(self: Any) -> None:
+            check(self)
+            if not self._task_handler.is_alive():  # No result would come, and a wait with a limit would hide that.
+                os.write(trap, b".")
+
+        others.Pool._check_running = check_here
 
 
 def most_copied_bytes() -> int:

@@ -7,13 +7,14 @@ These are the variables of the user's own objects, classes and functions, and th
 One that held a live object, such as a connection, keeps whatever has replaced that.
 """
 
+import argparse
 import collections
 import contextlib
 import operator
 import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from types import CellType, FunctionType, ModuleType
+from types import CellType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,7 +26,6 @@ from meshcut.support.objects import Visit, Walk, cells_of, delegates_of, names_i
 _ABSENT: Any = object()
 _CONTAINERS = (list, dict, set, collections.deque)
 _LEAVES = (int, float, str, bytes, type(None), np.generic, range, frozenset)
-_DATA = (*_LEAVES, *_CONTAINERS, tuple, np.ndarray)
 _MOST_THINGS = 10_000
 
 
@@ -132,7 +132,7 @@ class Variables:
             for key, (variable, _) in (before | after).items():
                 old, new = (each.get(key, (None, _ABSENT))[1] for each in (before, after))
                 first = self._changes[key].first if key in self._changes else old
-                if not variable.is_same(old, new) and (first is _ABSENT or _is_data(first)):
+                if not variable.is_same(old, new) and not _is_live(first):
                     self._changes[key], _shown[key] = _Change(variable, first, new), self._changes
 
     def _withdraw_others(self) -> bool:
@@ -181,7 +181,7 @@ class Variables:
                 array = np.asarray(thing)
                 if array.size <= MOST_PARTS and array.flags.writeable and array.dtype.kind in "biuf":
                     follow(thing)
-        elif is_users_class(kind):
+        elif is_users_class(kind) or kind in (SimpleNamespace, argparse.Namespace):
             follow(thing, lambda: [*getattr(thing, "__dict__", ()), *_slots_of(thing)])
             parts.append(kind)
         elif kind.__module__.startswith(_WRAPPERS):
@@ -213,8 +213,9 @@ def _is_array(thing: Any) -> bool:
     return type(thing) in (np.ndarray, getattr(sys.modules.get("torch"), "Tensor", None))
 
 
-def _is_data(value: Any) -> bool:
-    return isinstance(value, _DATA) or _is_array(value)
+def _is_live(value: Any) -> bool:
+    """Returns whether an object may have been closed or used up before it was replaced."""
+    return any(hasattr(type(value), name) for name in ("close", "shutdown", "is_alive", "__next__"))
 
 
 def _withdraw(key: _Key, changes: _Changes) -> None:
