@@ -176,8 +176,8 @@ def test_nor_is_a_thread_of_the_jobs_own():
         except queue.Empty:
             yield -1
 
-    requests, answers, here = queue.Queue(), queue.Queue(), os.getpid()
-    threading.Thread(target=lambda: answers.put(requests.get()), daemon=True).start()
+    requests, answers, here = queue.SimpleQueue(), queue.SimpleQueue(), os.getpid()
+    threading.Thread(target=lambda: [*map(answers.put, iter(requests.get, None))], daemon=True).start()
     first = Stream(numbers).first()
     requests.put(None)
     assert first == 7
