@@ -88,7 +88,8 @@ class Disproved(DataFault):
     def __init__(self, name: str) -> None:
         super().__init__(
             f'when "{name}" {DISPROVED}. Its files have changed or were away, or it remembers something that a skip to '
-            "its place loses, and the run will then skip no more"
+            "its place loses, and the run will then skip no more. A file may have been away before any commit that is "
+            "named here. The recheck of a resume from that commit will then name the earlier steps"
         )
 
 
