@@ -61,7 +61,17 @@ The fork and the loader work side by side, so the limit is the library's own rat
 | Grain | 29,500 (27,700) | 36,100 (32,900) | 0.60 to 0.68 |
 | Images, no workers | 1,660 (1,610) | 1,600 (1,380) | 0.81 to 0.71 |
 
-Images may have lost by a copy of the whole batch for hashing, so large rows are hashed one by one again. On a busy machine that difference was below the noise.
+Images may have lost by a copy of the whole batch for hashing, so large rows are hashed one by one again. They then had 0.81 of the library's rate on both sides.
+
+`benchmarks/loader_steps.py` times whole steps that only add up their batch. It compared 25e47229 with 4e8fe625, which has other changes too, so a plain function is the control.
+
+| ms a step | `train`: before | After | `open`: before | After |
+|---|--:|--:|--:|--:|
+| A function | 0.55 (0.57) | 0.54 (0.61) | 4.42 (4.43) | 4.73 (4.76) |
+| Small tensors | 1.19 (1.34) | 0.97 (1.00) | 5.35 (5.66) | 6.27 (6.34) |
+| The stream | 6.56 (7.03) | 4.47 (4.89) | 8.25 (8.37) | 7.28 (7.33) |
+
+**Small tensors under `open` got slower,** by 0.6 ms more than the control, and the cause was not found. Most of such a step is the round trip to the workers.
 
 Each of the two changes, in ms of processor time for a batch of 64, on a busy machine:
 
