@@ -54,7 +54,7 @@ Two cases still let a run go on from an older step: a machine that is left out o
 | 3. The link is cut, and both happen | as in 1 | as in 2 | |
 
 Each side of 3 gets exactly the messages of 1 or 2, and has the same disk, so it does the same. If c comes first, step 3 is passed over. If `restore` comes first, there are two histories.
-More racks do not help, since they can be lost and replaced one at a time. So either promise must go, or a witness outside both racks must answer, and then the run needs a third place that is never lost.
+More racks make it rarer, since all but one of the old ones must be silent at once, but they do not exclude it. So either promise must go, or a witness outside both racks must answer, and then the run needs a third place that is never lost.
 
 | Option | Verdict |
 |---|---|

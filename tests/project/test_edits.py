@@ -214,6 +214,15 @@ def test_only_the_named_tokens_are_data_and_not_what_begins_like_them(name, tmp_
     assert f"{neighbour} has changed" in start(exit_code=1)
 
 
+def test_a_star_in_the_name_of_tokens_covers_no_folder_below(tmp_path):
+    write(tmp_path, {"assets/rate.npy": "1"})
+    np.save(tmp_path / "0.npy", np.arange(400, dtype=np.uint16))
+    text = "import meshcut.data; meshcut.data.TokenFiles('*.npy', batch_size=1, length=8)"
+    start = submitted(tmp_path, f"{text}; late = lambda: int(open('assets/rate.npy').read())")
+    write(tmp_path, {"assets/rate.npy": "100"})
+    assert "rate.npy has changed" in start(exit_code=1)
+
+
 def test_a_cache_beside_the_job_may_grow(tmp_path):
     write(tmp_path, {"stats.json": '{"own": 1}'})
     start = submitted(tmp_path, "STATS = json.load(open('stats.json')); late = lambda: max(STATS.values())")

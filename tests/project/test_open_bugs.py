@@ -32,6 +32,15 @@ def test_an_edit_does_not_reach_compiled_code_through_a_new_link(tmp_path):
         pytest.fail("the edit was trained")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A look finds only what the build has read.")
+def test_a_renamed_module_that_the_job_looks_for_is_found(tmp_path):
+    write(tmp_path, {"overrides.py": "ROW = 1"})
+    start = submitted(tmp_path, "late = lambda: __import__('overrides').ROW if os.path.exists('overrides.py') else 9")
+    (tmp_path / "overrides.py").rename(tmp_path / "old.py")
+    if start() != 4:
+        pytest.fail("the default was trained")
+
+
 STRANGER = """
 def late():
     os.system("touch asked; until [ -e answered ]; do sleep 0.02; done")

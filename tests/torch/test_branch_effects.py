@@ -522,6 +522,15 @@ def test_a_number_that_is_chosen_over_a_tensor_stays_a_number():
     assert_as_eager(make, reporting(asks_for_classes))
 
 
+def asks_numpy(x):
+    return x + np.isscalar(min(x, 0.5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the step's own questions follow the choice.")
+def test_a_library_sees_the_number_that_was_chosen():
+    assert_as_eager(make, reporting(asks_numpy))
+
+
 def test_a_step_may_branch_on_the_class_of_a_hinge():
     def step(model, optimizer, given):
         hinge = max(0.0, model(given["x"]).square().mean() * (given["labels"][0] - 0.5))

@@ -6,7 +6,6 @@ have made: one from before its start, or to Python source while it runs no other
 """
 
 import contextlib
-import fnmatch
 import os
 from collections.abc import Collection
 from pathlib import Path
@@ -35,7 +34,7 @@ class Copy:
         self.home = code.directory if is_there else os.getcwd()
         """Where this machine has the command's directory. An image has the same files under a directory of its own."""
         self.declared_data: set[str] = set()
-        """The folders, files and patterns that the job has named as tokens or weights."""
+        """The folders and files that the job has named as tokens or weights."""
         self.refusal: BadInput | None = None
         """A refusal stands for good, since the job may have caught it, or have kept what it read."""
         self._refusals = memory_file("refusals")
@@ -86,8 +85,9 @@ class Copy:
 
     def is_data(self, path: str) -> bool:
         """Tells whether the job has named a file as tokens or weights."""
-        names = tuple(self.declared_data)
-        return not path.endswith(".py") and any(is_within(path, x) or fnmatch.fnmatch(path, x) for x in names)
+        if path.endswith(".py") or not self.declared_data:
+            return False
+        return not self.declared_data.isdisjoint([path, *map(str, Path(path).parents)])
 
     def may_differ(self, path: str) -> bool:
         """Tells whether a copied file's stamp is one with which its text has not been compared."""

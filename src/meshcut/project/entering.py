@@ -6,6 +6,7 @@ command goes back out in between, so the paths in its flags mean what the user h
 
 import atexit
 import contextlib
+import glob
 import os
 import threading
 from collections.abc import Iterator
@@ -153,10 +154,11 @@ def is_copied(path: str) -> bool:
 
 
 def as_data(path: str) -> str:
-    """Returns a path or a pattern as it is, and notes that the job has named it as tokens or weights."""
+    """Returns a path or a pattern as it is, and notes that the job has named its files as tokens or weights."""
     if (presence := current()) and "://" not in path:
         whole = os.path.abspath(os.path.expanduser(path))
-        presence.copy.declared_data.update((whole, os.path.realpath(whole)))
+        for each in (whole, os.path.realpath(whole)):
+            presence.copy.declared_data.update([each, *map(os.path.normpath, glob.glob(each, recursive=True))])
     return path
 
 
