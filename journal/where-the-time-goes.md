@@ -3,7 +3,9 @@
 **The question.** One host cannot give 512 workers a core each, or a network between them. So where does the main job's time go on
 64 machines, from the command to its last commit, beside the least that they could need? And which machines are last, and why?
 
-**The answer: a step takes 2.0 s where the cores need 0.20, and workers wait for each other for three quarters of it.** The machines are
+**The latest run, [with 220 GB of state and three faults](#after-on-64-machines), kept 57% of its throughput.** The sections are in the order of their runs.
+
+**The first answer: a step takes 2.0 s where the cores need 0.20, and workers wait for each other for three quarters of it.** The machines are
 seldom busy, and disks never matter. So the gains lie in how workers coordinate, and in the planning before the first step.
 
 ## The set-up
@@ -269,3 +271,66 @@ Each row is one run of a build that was being worked on, and all their steps wer
 | A machine is lost | 52 | 4 | 143 | A save's cost of about 20 s made the interval 185 s, and the kill had started that clock again. The spare got 70 MB/s from the only holder |
 | A machine turns slow | 28 | | 96 in 208 s | Steps took 2.6 s. The move was priced at 78 s, and had not come when the next fault did |
 | A second worker is killed | 91 | 90 | about 40 | The slot was used, and steps went on for the 72 s until its commit |
+
+### After, on 64 machines
+
+This is c44b6b26, with 512 workers, 220 GB of state and five spares. It is one run, with code limited to AVX2. The hosts took 1.5% of the median machine's time, and 18% of the worst one's.
+**It kept 57% of its undisturbed throughput, so the aim of 75% is missed.** All 295 reports of steps were right, no save failed, and nothing aborted without a fault.
+0.3.0 had kept 9% and then ended with an error, but on other machines, with other faults and `--commit-every 10`.
+
+**How that is counted.** For 205 s after step 1 nothing was disturbed, and a step took 2.36 s in the mean, which includes one save. The next 600 s had a killed worker after 31 s, a lost machine after 181 s, and a slow one from 361 s to the end.
+In them the run went from step 87 to step 232. Repeated steps count once, so that is 145 steps, where the first rate gives 254. Against the 1.89 s of a step outside saves, the share is 46%.
+These are reported steps. The last commit was of step 160, and we ended the run without asking for another.
+
+| Fault | At step | Back to | To the next step, s | Seconds lost, until the next fault | The least, s | Where the time went |
+|---|--:|--:|--:|--:|--:|---|
+| A worker is killed | 103 | 101 | 44 | 16 | 2 | The slot was used. Steps went on beside its save, and were reported with the commit |
+| A machine is lost | 160 | 101 | 24 | 166 | 15 | 5 s to notice, 19 s until the spare's first step, and 130 s to run 59 steps again. The next save slowed the steps too |
+| A machine turns slow | 166 | | 4 | 83 | | Steps took 2.8 s outside saves. It was named after 22 s, and not moved in 240 s |
+
+The least times are estimates: one step, and 5 s to notice with 10 s on the spare's link. The 31 s before the first fault had no save, and gained 7 s.
+
+| Until a machine has its copies | Half, s | 90%, s | Last, s | Commit, s | Steps meanwhile: median; worst, s | Computing | Kernel | Disk | Taken by the host | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The limit, from the 16 machines' links | 10 | | 20 | | | | | | | |
+| 0.3.0's two saves, on other machines | 20, 19 | 36, 38 | 68, 122 | | | | | | | |
+| Step 4 | 31 | 42 | 46 | 45 | 4.5; 8.6 | 25% | 31% | 1% | 5% | 39% |
+| Step 101, after the kill | 34 | 43 | 44 | 44 | | 28% | 29% | 2% | 4% | 36% |
+| Step 160, during which the machine turned slow | 35 | 54 | 69 | 69 | 4.0; 7.5 | 26% | 27% | 1% | 7% | 39% |
+| Step 202, with the slow machine | 37 | 61 | over 130 | **none** | 4.4; 8.1 | 24% | 24% | 1% | 7% | 45% |
+| For comparison, 70 s of steps with no save | | | | | 1.9 | 40% | 12% | 0% | 2% | 46% |
+
+The counters are sampled twice a second. Without the slow machine the tail is gone, at 1 to 5 s, but the median machine is later than it was.
+The slow machine was the last in the save of step 202. It had sent its own shards after about 60 s, and was then still taking in copies at 50 to 60 MB/s when we ended the run, although it had 17 shards where 16 are usual.
+So it may have been chosen as a stand-in. Repeated copies had also left three disks with under 0.7 GB. We did not find out whether either held up that commit.
+
+| The step without the 430 MB, in turns on the same 64 machines | First | Second | Third |
+|---|--:|--:|--:|
+| 0.3.0 (1d9e7f83), median of 12 steps, s | 2.02 | 2.19 | 2.29 |
+| c44b6b26 | 1.85 | 1.98 | 1.91 |
+| The ratio | 0.92 | 0.90 | 0.84 |
+
+**So the step takes 0.88 of 0.3.0's, and the aim of a half is missed.** All six runs have the same digest. The arithmetic needs 0.36 s with two workers to a core, by [an estimate](halving-the-step.md).
+On 16 machines 4c7b25b0 already took 0.95 of 0.3.0's step, in one pair of runs, and no later change was aimed at this job.
+
+| The second run of c44b6b26, with a warm cache | Half, s | 90%, s | Last, s | Computing | Kernel | Disk | Taken by the host | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The leader has the program | 4.7 | 4.7 | 4.7 | 11% | 3% | 0% | 1% | 85% |
+| Workers have ranks | 5.7 | 5.8 | 5.9 | 8% | 5% | 0% | 1% | 86% |
+| The first step | 10.4 | 10.4 | 10.4 | 36% | 17% | 0% | 3% | 44% |
+| Step 13 | 34.4 | 34.4 | 34.4 | 34% | 13% | 0% | 4% | 49% |
+| Its commit | 34.9 | 34.9 | 34.9 | 9% | 11% | 0% | 4% | 75% |
+
+### What stands in the way
+
+Keeping 75% allows 150 s of loss, and the run lost 258.
+
+1. **A lost machine costs the age of the last commit,** here 130 s of steps. A save takes 29 to 37 s from the steps, so saves came at least 140 s apart, and a commit is 45 s old when it arrives. Saving more often only moves the loss.
+   For one such fault in 600 s, Young's interval is 190 s, at which the fault throws away 140 s on average (an estimate). There is no memory for a copy of another machine's slot.
+2. **Saves are dear because copies and steps share four cores.** Steps take 2.1 to 2.4 times as long beside a save, where the aim was 1.2. The kernel's share rises from 12% to about 30%, and plain TCP through these tunnels takes half of the cores at 350 MB/s.
+   [Lower priorities only stretched the slowdown](copies-give-way.md). We had no machines whose network costs no cores.
+3. **A move needs a whole save and a restore, with the steps stopped,** which would be about 65 to 90 s here, and more with the slow machine's part in the save. So [it waits until the machine has cost as much](moves.md).
+   No run on separate machines reached a move with the new price, so that pause is not measured. Handing the slow machine's slot straight to a spare would need only that machine's link. It is not built.
+4. **The step waits for its busiest machine,** which was idle for only 17% of the time in the large run, while the average one was idle for 46%. [No schedule halves that](halving-the-step.md).
+
+All the runs of this section took 171 core-hours.
