@@ -770,6 +770,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A move brought back machines that were as slow](move_brings_back_a_machine_that_is_as_slow.md)
 - [A move stopped all steps for far longer than it could gain](move_stops_all_steps_until_the_slow_machine_has_saved.md)
 - [A number that a step keeps in a pair was refused](counter_in_a_tuple_is_refused.md)
+- [A paced copy starved on a slow link that the steps fill](paced_copy_starves_on_a_link_that_the_steps_fill.md)
 - [A pre-empted loop waited a minute, and then denied its commit](preempted_loop_waits_a_minute_and_denies_its_commit.md)
 - [A published model with a batch norm was refused](trainer_of_a_published_resnet_is_refused.md)
 - [A recovery waited for the upload of an aborted save](recovery_waits_for_the_upload_of_an_aborted_save.md)
@@ -818,6 +819,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [A trainer's weight lost its hooks](trainer_loses_a_gradient_hook_of_a_published_weight.md)
 - [A used generator did not give PyTorch's first pass](first_pass_is_not_pytorchs_after_a_random_split.md)
 - [A variable kept the value of the last branch that ran](branch_assigns_variables_that_are_never_selected.md)
+- [A wait with a limit hid that a fork lacks the job's threads](timeout_on_a_thread_of_the_jobs_trains_on_the_fallback.md)
 - [A worker could not leave a slow restore, and its machine was blamed](worker_in_a_slow_restore_cannot_abort_and_is_blamed.md)
 - [All lanes drew the same corpus of a mixture](lanes_all_draw_the_same_corpus_of_a_mixture.md)
 - [Allowing another mesh hid a changed step](allowing_a_mesh_hides_a_changed_step_for_later_shapes.md)
@@ -864,6 +866,7 @@ Those that are still open are on [the page of open bugs](../../docs/limits.md#op
 - [The judge took a successor's report for a second history](judge_takes_a_successors_report_for_a_second_history.md)
 - [The judge wanted an abort from a worker that had not begun](judge_wants_an_abort_from_a_worker_that_had_not_begun.md)
 - [The old run went on committing with its spare after `restore`](old_run_commits_with_its_spare_after_restore.md)
+- [The result of `max` always required a gradient](result_of_max_always_requires_a_gradient.md)
 - [The resume of a loader with an endless sampler hung](resume_of_a_multi_epochs_loader_hangs.md)
 - [The sources of a feed drew the same noise](sources_of_a_feed_draw_the_same_noise.md)
 - [The step deadline ended a run whose saves were only slow](step_deadline_ends_a_run_whose_saves_are_only_slow.md)
