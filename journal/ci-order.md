@@ -122,3 +122,8 @@ The next run failed on [a traceback from a loader's worker](bugs/workers_of_a_lo
 The one after that failed in `test_batches_go_on_through_passes_and_resumes[iterator]`, which counts the records that a resume reads again. The fork had read ahead into the next pass before the count, as it may.
 A pause of 1.5 s before the count makes four of its five cases fail every time. The fork is now kept within its pass while it is counted, and they pass with that pause. A replay of the pass is counted as before.
 Our first guess, threads of Grain's left from an earlier test, was wrong.
+
+That run also failed on two bugs of the product's: [a listing of processes](bugs/command_ends_in_a_traceback_if_a_fork_ends_while_it_is_listed.md), and a loader that gave other records in its second fork.
+We infer that the second was [a busy fork that was taken for a stuck one](bugs/busy_fork_is_taken_for_a_stuck_one.md), which does show by hand. With these fixes the next run passed, in 33 minutes.
+
+Outside CI, `test_grpo_learns…` once waited for two agents for ever. The source was edited while it ran, so the second coordinator was probably another build, which agents pass over. Their output was not kept.
